@@ -123,7 +123,7 @@ final class PlanCommand implements Callable<Integer> {
   private Planner.Options getOptions() {
     checkRange("--duration", durationS, Planner.MIN_DURATION_S, Limits.MAX_DURATION_S);
     checkRange("--time-limit-min", timeLimitMin, 1, MAX_TIME_LIMIT_MIN);
-    checkRange("--target-mbps", targetMbps, 0, 4);
+    checkRange("--target-mbps", targetMbps, 0, Planner.MAX_TARGET_MBPS);
     checkRange("--sector-mbps", sectorMbps, 1, 1_000_000);
     checkRange("--sample", sampleSize, Planner.MIN_SAMPLE_SIZE, 1000);
     checkRange("--threads", threadCount, 1, SimulateCommand.MAX_THREAD_COUNT);

@@ -86,7 +86,7 @@ class PlanCommandTest {
 
   @Test
   void smallGround_hasFiguresForEveryWidth() throws IOException {
-    String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+    String seats = createSmallGround();
     assertThat(runCommand(seats, "--widths=40,20", "--duration=20")).isZero();
     assertMeanMatchesReport(20, 12);
     assertMeanMatchesReport(40, 12);
@@ -94,7 +94,7 @@ class PlanCommandTest {
 
   @Test
   void sampleOfMostSeats_givesNoTowerFigures() throws IOException {
-    String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+    String seats = createSmallGround();
     assertThat(runCommand(seats, "--widths=20", "--duration=20", "--sample=10")).isZero();
     assertThat(output.toString())
         .contains("10 phones: mean", "100 Mbit/s per sector meets the target at 20 MHz. A smaller")
@@ -103,7 +103,7 @@ class PlanCommandTest {
 
   @Test
   void insufficientTower_exitsWithCode1AndKeepsThePlan() throws IOException {
-    String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+    String seats = createSmallGround();
     assertThat(runCommand(seats, "--widths=20", "--sector-mbps=1", "--duration=20")).isEqualTo(1);
     assertThat(output.toString())
         .contains(
@@ -119,7 +119,22 @@ class PlanCommandTest {
   }
 
   @Test
-  void screenedWidth_hasNoFigures() throws IOException {
+void topRendition_meetsItsNominalBitrateOnEverySeed() throws IOException {
+assertThat(runCommand(createSmallGround(), "--widths=20", "--duration=20", "--target-mbps=4")).isZero();
+
+assertThat(output.toString()).contains("on 5 seeds");
+assertThat(directory.resolve("plan/20mhz-seed-5/report.json")).exists();
+}
+
+@Test
+void smallSampleNearTheTarget_decidesNothing() throws IOException {
+assertThat(runCommand(createSeats(), "--widths=20,40", "--duration=20", "--sample=10", "--target-mbps=3")).isEqualTo(1);
+
+assertThat(VenueFile.readFile(directory.resolve("plan/venue.json")).radio().widthMhz()).isEqualTo(40);
+assertThat(output.toString()).contains("the sample cannot decide").doesNotContain("Below the target", "misses the target");
+}
+
+@Test void screenedWidth_hasNoFigures() throws IOException {
     assertThat(runCommand(createSeats(), "--sample=10", "--sector-mbps=1", "--duration=20"))
         .isEqualTo(1);
     assertThat(output.toString())
@@ -157,6 +172,9 @@ class PlanCommandTest {
           x_m,y_m,z_m/0,5,1,0 | --sample=10 | row 2: 4 cells
           x_m,y_m,z_m/0,0,0/-0,0.0,0 | --sample=10 | row 3: the same position as row 2
           x_m,y_m,z_m/0,0,0/5000,0,0 | --sample=10 | row 3: more than 2000 m
+          x_m,y_m,z_m/-30,0,0/-31,0,0/50,0,0/51,0,0/40,0,0 | --sample=10 | row 6: the coordinates are the sums
+          x_m,y_m,z_m/40,0,0/-30,0,0/-31,0,0/50,0,0/51,0,0 | --sample=10 | row 2: the coordinates are the sums
+          x_m,y_m,z_m/-40,0,1/-41,0,1/40,0,1/41,0,1/0,0,1 | --sample=10 | row 6: the coordinates are the means
           x_m,y_m,z_m/0,0,0 | --sample=9 | --sample must be
           x_m,y_m,z_m/0,0,0 | --duration=19 | --duration must be
           x_m,y_m,z_m/0,0,0 | --widths=30 | --widths must be
@@ -179,7 +197,9 @@ class PlanCommandTest {
         .isCloseTo(report.getNumber("played_mbps"), within(0.05));
   }
 
-  /** Returns 50 seats at each of two heights, with decimal commas. */
+  private static String createSmallGround() { return createSeats().lines().limit(13).collect(Collectors.joining("\n")); }
+
+/** Returns 50 seats at each of two heights, with decimal commas. */
   private static String createSeats() {
     StringBuilder csv = new StringBuilder("Stand;X_m;y_m;z_m\n");
     for (int index = 0; index < 100; index++) {

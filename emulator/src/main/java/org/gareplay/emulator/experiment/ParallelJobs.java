@@ -13,7 +13,7 @@ public final class ParallelJobs {
   /** Computes the result for one input. */
   @FunctionalInterface
   public interface Job<I, R> {
-    R runJob(I input) throws IOException;
+    R runJob(I input) throws IOException, InterruptedException;
   }
 
   private ParallelJobs() {}

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.plan;
 
+import java.util.Map;
+import java.util.Comparator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -14,20 +16,21 @@ import org.gareplay.emulator.report.HtmlPage;
 /**
  * The results of all simulated widths, and their presentation.
  *
+ * @param marginalRuns the runs that meet the target on only some seeds, with the number of those
  * @param fullTimeLimitMin the time limit with which every run would include every seat
  */
 public record Plan(
     Ground ground,
     Planner.Options options,
-    int durationS,
+    int durationS, int seedCount, Map<Run, Long> marginalRuns,
     List<WidthResult> results,
     TowerSearch.Result tower,
     int fullTimeLimitMin) {
   public static final String PAGE_FILE_NAME = "plan.html";
 
-  public WidthResult getSelectedResult() {
-    return WidthResult.selectResult(results, options.targetMbps());
-  }
+  /** Returns the width of the venue file: the one that the tower capacity was found for, if any. */
+public WidthResult getSelectedResult() { return results.stream().filter(result -> tower.sufficientMbps() > 0 && result.run().widthMhz() == tower.widthMhz()).findFirst()
+.orElseGet(() -> WidthResult.selectResult(results, options.targetMbps())); }
 
   public boolean meetsTarget() {
     return getSelectedResult().meetsTarget(options.targetMbps());
@@ -109,7 +112,7 @@ public record Plan(
         .put("seatCount", stand.seatCount())
         .put("playedMbps", stand.playedMbps())
         .put("motionShare", stand.motionShare())
-        .put("meetsTarget", stand.meetsTarget(options.targetMbps()));
+        .put("meetsTarget", stand.mayMeetTarget(options.targetMbps()));
   }
 
   private int countPhones(WidthResult result) {
@@ -140,7 +143,7 @@ public record Plan(
     for (WidthResult result : reportedResults) {
       List<String> misses =
           result.stands().stream()
-              .filter(stand -> !stand.meetsTarget(options.targetMbps()))
+              .filter(stand -> !stand.mayMeetTarget(options.targetMbps()))
               .map(Plan::describeMiss)
               .toList();
       if (!misses.isEmpty()) {
@@ -150,6 +153,8 @@ public record Plan(
       }
     }
     conclusions.add(describeTower());
+marginalRuns.keySet().stream().sorted(Comparator.comparingInt(Run::widthMhz).thenComparingDouble(Run::sectorMbps))
+.map(run -> "%d MHz with %s Mbit/s per sector meets the target on only %d of %d seeds.".formatted(run.widthMhz(), JsonField.formatNumber(run.sectorMbps()), marginalRuns.get(run), seedCount)).forEach(conclusions::add);
     conclusions.add(describeSimulation());
     return conclusions;
   }
@@ -160,7 +165,7 @@ public record Plan(
         return "%d MHz %s the target in a sample of %d phones, which is too small for figures; --widths %d simulates that width alone."
             .formatted(
                 widthMhz,
-                result.meetsTarget(options.targetMbps()) ? "meets" : "misses",
+                result.meetsTarget(options.targetMbps()) ? "meets" : result.mayMeetTarget(options.targetMbps()) ? "is too near" : "misses",
                 countPhones(result),
                 widthMhz);
       }
@@ -169,7 +174,7 @@ public record Plan(
         .formatted(
             widthMhz,
             widthMhz < getSelectedResult().run().widthMhz()
-                ? "a wider channel misses"
+                ? (results.stream().anyMatch(result -> result.run().widthMhz() > widthMhz && !result.mayMeetTarget(options.targetMbps())) ? "a wider channel misses" : "a wider channel may miss")
                 : "a narrower channel meets");
   }
 
@@ -192,11 +197,11 @@ public record Plan(
             100 * WidthResult.MIN_MOTION_SHARE,
             JsonField.formatNumber(options.sectorMbps()));
     int widthMhz = getSelectedResult().run().widthMhz();
-    return meetsTarget()
-        ? "Channel: %d MHz is the narrowest simulated width that gives %s."
+    if (!meetsTarget() && getSelectedResult().mayMeetTarget(options.targetMbps())) {
+return "Channel: the sample cannot decide whether %d MHz gives %s.".formatted(widthMhz, target); }
+return meetsTarget() ? "Channel: %d MHz is the narrowest simulated width that gives %s."
             .formatted(widthMhz, target)
-        : "Channel: no simulated width gives %s; %d MHz has the highest bitrate in the worst stand."
-            .formatted(target, widthMhz);
+        : "Channel: no simulated width gives %s; %d MHz %s.".formatted(target, widthMhz, tower.sufficientMbps() > 0 ? "needs only a larger tower" : "has the highest bitrate in the worst stand");
   }
 
   private String describeTower() {
@@ -211,8 +216,8 @@ public record Plan(
         !meetsTarget()
             && results.stream().noneMatch(result -> result.run().sampleSize() > tower.sampleSize());
     return (!limiting ? "Tower: " : "The tower is the limit, not the channel: ")
-        + "%d Mbit/s per sector meets the target at %d MHz"
-            .formatted(tower.sufficientMbps(), tower.widthMhz())
+        + "%s Mbit/s per sector meets the target at %d MHz"
+            .formatted(JsonField.formatNumber(meetsTarget() ? Math.min(options.sectorMbps(), tower.sufficientMbps()) : tower.sufficientMbps()), tower.widthMhz())
         + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
         + (tower.complete() ? "" : " A smaller capacity may suffice.")
         + (ground.isSampled(tower.sampleSize())
@@ -221,7 +226,14 @@ public record Plan(
             : "");
   }
 
-  private String describeSimulation() {
+  private String describeSampleRange() {
+WidthResult result = getSelectedResult();
+double worstMbps = result.getWorstStandMbps();
+return isRepresentative(result) ? "" : String.format(Locale.ROOT, " With every seat, expect %.2f to %.2f Mbit/s in the worst stand; the lower end must meet the target.",
+ worstMbps / WidthResult.SAMPLE_ERROR.max(), Math.min(Planner.MAX_TARGET_MBPS, worstMbps / WidthResult.SAMPLE_ERROR.min()));
+}
+
+private String describeSimulation() {
     Run run = getSelectedResult().run();
     return "Simulated %d phones for %d seats at %d MHz, for %d s. Blocks: %d; sectors: %d."
             .formatted(
@@ -230,8 +242,7 @@ public record Plan(
                 run.widthMhz(),
                 durationS,
                 ground.listBlocks().size(),
-                ground.sectors().size())
-        + (ground.isSampled(run.sampleSize())
+                ground.sectors().size()) + (seedCount == 1 ? " Each run has one seed, so leave a margin." : " Each run must meet the target on " + seedCount + " seeds.") + describeSampleRange() + (ground.isSampled(run.sampleSize())
             ? " A sample can misjudge the bitrate by a rendition, and which stands freeze."
             : "")
         + (!tower.complete()

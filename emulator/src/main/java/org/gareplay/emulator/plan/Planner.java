@@ -1,5 +1,8 @@
 package org.gareplay.emulator.plan;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import org.gareplay.emulator.scenario.Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +28,10 @@ public final class Planner {
   /** The warm-up of 10 s and the last 4 s are not scored. */
   public static final int MIN_DURATION_S = 20;
 
-  /** Five heads and as many members. */
+  /** The bitrate of the top rendition. */
+public static final int MAX_TARGET_MBPS = 4;
+
+/** Five heads and as many members. */
   public static final int MIN_SAMPLE_SIZE = 10;
 
   private static final String VENUE_FILE_NAME = "venue.json";
@@ -57,6 +63,9 @@ public final class Planner {
   private final RunBudget budget;
   private final Map<Run, Double> completedCostByRun = new ConcurrentHashMap<>();
 
+/** The runs that meet the target on only some seeds, with the number of those. */
+private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
+
   /** Several threads call {@code progressListener}, with the completed share of the work. */
   public Planner(Ground ground, Options options, Path directory, DoubleConsumer progressListener) {
     this.ground = ground;
@@ -83,9 +92,9 @@ public final class Planner {
                     : options.widthsMhz());
     Plan plan =
         new Plan(
-            ground, options, budget.getDurationS(), results, tower, budget.getFullTimeLimitMin());
-    writeVenueFile(selected.run().widthMhz());
-    Files.writeString(directory.resolve(SCENARIO_FILE_NAME), formatScenario(selected.run()));
+            ground, options, budget.getDurationS(), budget.getSeedCount(), Map.copyOf(marginalRuns), results, tower, budget.getFullTimeLimitMin());
+    Run plannedRun = plan.getSelectedResult().run(); writeVenueFile(plannedRun.widthMhz());
+    Files.writeString(directory.resolve(SCENARIO_FILE_NAME), formatScenario(plannedRun));
     plan.writePage(directory);
     return plan;
   }
@@ -108,13 +117,13 @@ public final class Planner {
                 (options.threadCount() + runs.indexOf(run)) / runs.size()));
   }
 
-  private WidthResult simulateWidth(Run run) throws IOException {
+  private WidthResult simulateWidth(Run run) throws IOException, InterruptedException {
     budget.chargeRun(run);
     return simulateRun(run, run.widthMhz() + "mhz", options.threadCount());
   }
 
   /** A sample has fewer top-ups than the crowd, so it would understate the capacity. */
-  private @Nullable WidthResult simulateTower(Run run) throws IOException {
+  private @Nullable WidthResult simulateTower(Run run) throws IOException, InterruptedException {
     if (ground.isSampled(run.sampleSize()) || !budget.canAfford(run)) {
       return null;
     }
@@ -134,15 +143,24 @@ public final class Planner {
         ground.listBlocks(), run.sampleSize(), budget.getDurationS(), VENUE_FILE_NAME);
   }
 
-  private WidthResult simulateRun(Run run, String directoryName, int threadCount)
-      throws IOException {
+  /** Returns the result of the first seed that misses the target, or else of seed 1. */
+private WidthResult simulateRun(Run run, String directoryName, int threadCount) throws IOException, InterruptedException {
+int jobCount = Math.max(1, Math.min(threadCount, budget.getSeedCount()));
+List<WidthResult> results = ParallelJobs.runJobs(jobCount, IntStream.rangeClosed(1, budget.getSeedCount()).boxed().toList(),
+seed -> simulateSeed(run, seed, directoryName + (seed == 1 ? "" : "-seed-" + seed), threadCount / jobCount));
+List<WidthResult> misses = results.stream().filter(result -> !result.meetsTarget(options.targetMbps())).toList();
+if (!misses.isEmpty() && misses.size() < results.size()) { marginalRuns.put(run, (long) results.size() - misses.size()); }
+return (misses.isEmpty() ? results : misses).get(0);
+}
+
+private WidthResult simulateSeed(Run run, int seed, String directoryName, int threadCount) throws IOException {
     Scenario scenario =
         ScenarioParser.parseJson(
             formatScenario(run),
             directory,
-            List.of("radio.width_mhz=" + run.widthMhz(), "tower.sector_mbps=" + run.sectorMbps()));
+            List.of("seed=" + seed, "radio.width_mhz=" + run.widthMhz(), "tower.sector_mbps=" + run.sectorMbps()));
     Path runDirectory = directory.resolve(directoryName);
-    long cost = budget.getCost(run.sampleSize());
+    long seedCost = budget.getCost(run.sampleSize()) / budget.getSeedCount();
     Report report =
         Simulation.runSimulation(
             scenario,
@@ -152,13 +170,13 @@ public final class Planner {
                 SimulationOptions.PayloadMode.AUTO,
                 false,
                 null,
-                timeS -> reportProgress(run, cost * timeS / scenario.durationS())));
+                timeS -> reportProgress(run, seedCost * (seed - 1 + timeS / scenario.durationS()))));
     return WidthResult.createResult(
         run,
         report.getNumber("tower_peak_mbps"),
         (long) report.getNumber("violation_count"),
         ground.listBlocks(),
-        ClusterScore.readScores(scenario, runDirectory));
+        ClusterScore.readScores(scenario, runDirectory), ground.isRepresentative(run.sampleSize()) ? new Range(1, 1) : WidthResult.SAMPLE_ERROR);
   }
 
   private void reportProgress(Run run, double completedCost) {

@@ -21,7 +21,7 @@ public final class TowerSearch {
   /** Simulates a run. */
   interface Simulator {
     /** Returns null if the time limit excludes {@code run}. */
-    @Nullable WidthResult simulateRun(Run run) throws IOException;
+    @Nullable WidthResult simulateRun(Run run) throws IOException, InterruptedException;
   }
 
   /**
@@ -49,7 +49,7 @@ public final class TowerSearch {
   }
 
   /** Searches at the first of {@code widthsMhz} at which the largest capacity meets the target. */
-  Result findCapacity(List<Integer> widthsMhz) throws IOException {
+  Result findCapacity(List<Integer> widthsMhz) throws IOException, InterruptedException {
     for (int widthMhz : widthsMhz) {
       Boolean sufficient = testCapacity(widthMhz, MAX_MBPS);
       if (sufficient == null) {
@@ -61,7 +61,7 @@ public final class TowerSearch {
     return new Result(widthsMhz.get(widthsMhz.size() - 1), 0, MAX_MBPS, 0, true);
   }
 
-  private Result bisectCapacities(int widthMhz) throws IOException {
+  private Result bisectCapacities(int widthMhz) throws IOException, InterruptedException {
     int lowIndex = -1;
     int highIndex = CAPACITIES_MBPS.size() - 1;
     while (highIndex - lowIndex > 1) {
@@ -89,7 +89,7 @@ public final class TowerSearch {
   }
 
   /** Returns null if the answer is unknown. More capacity is assumed to do no harm. */
-  private @Nullable Boolean testCapacity(int widthMhz, int sectorMbps) throws IOException {
+  private @Nullable Boolean testCapacity(int widthMhz, int sectorMbps) throws IOException, InterruptedException {
     if (isKnownSufficient(widthMhz, sectorMbps)) {
       return true;
     }

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.plan;
 
+import org.gareplay.emulator.scenario.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,21 +24,33 @@ public record WidthResult(
     List<Stand> stands) {
   static final double MIN_MOTION_SHARE = 0.95;
 
-  /** The means of some blocks' scores, weighted by their seat counts. */
-  public record Stand(String name, int seatCount, double playedMbps, double motionShare) {
-    boolean meetsTarget(double targetMbps) {
-      return playedMbps >= targetMbps && motionShare >= MIN_MOTION_SHARE;
-    }
-  }
+/** The measured range of a small sample's bitrate over every seat's; see journal/venue-planner.md. */
+static final Range SAMPLE_ERROR = new Range(0.84, 1.5);
 
-  private record ScoredBlock(int seatCount, ClusterScore score) {}
+private static final double ROUNDING_ERROR_MBPS = 1e-9;
+
+  /** The means of some blocks' scores, weighted by their seat counts.
+ *
+ * @param nominalMbps the range in which the mean declared bitrate of every seat's renditions lies. Unlike {@code playedMbps}, it does not vary with the scene.
+ */
+public record Stand(String name, int seatCount, double playedMbps, double motionShare, Range nominalMbps) {
+Stand(String name, int seatCount, double playedMbps, double motionShare) { this(name, seatCount, playedMbps, motionShare, new Range(playedMbps, playedMbps)); }
+
+boolean meetsTarget(double targetMbps) { return reachesTarget(nominalMbps.min(), targetMbps); }
+
+boolean mayMeetTarget(double targetMbps) { return reachesTarget(nominalMbps.max(), targetMbps); }
+
+private boolean reachesTarget(double mbps, double targetMbps) { return mbps + ROUNDING_ERROR_MBPS >= targetMbps && motionShare >= MIN_MOTION_SHARE; }
+}
+
+private record ScoredBlock(int seatCount, ClusterScore score) {}
 
   static WidthResult createResult(
       Run run,
       double towerPeakMbps,
       long violationCount,
       List<SeatBlock> blocks,
-      List<ClusterScore> scores) {
+      List<ClusterScore> scores, Range error) {
     List<ScoredBlock> allBlocks = new ArrayList<>();
     Map<String, List<ScoredBlock>> blocksByStand = new TreeMap<>();
     for (int index = 0; index < blocks.size(); index++) {
@@ -50,14 +63,14 @@ public record WidthResult(
         towerPeakMbps,
         violationCount,
         scores,
-        createStand("All seats", allBlocks),
+        createStand("All seats", allBlocks, error),
         blocksByStand.entrySet().stream()
-            .map(entry -> createStand(entry.getKey(), entry.getValue()))
+            .map(entry -> createStand(entry.getKey(), entry.getValue(), error))
             .toList());
   }
 
   /**
-   * Returns the narrowest width that meets the target, or else that with the best worst stand. A
+   * Returns the narrowest width that meets the target, or the widest that may meet it, or else that with the best worst stand. A
    * smaller sample than the widest channel's, which is last, cannot be the best.
    */
   static WidthResult selectResult(List<WidthResult> results, double targetMbps) {
@@ -65,10 +78,7 @@ public record WidthResult(
     return results.stream()
         .filter(result -> result.meetsTarget(targetMbps))
         .min(Comparator.comparingInt(result -> result.run.widthMhz()))
-        .or(
-            () ->
-                results.stream()
-                    .filter(result -> result.run.sampleSize() >= minSampleSize)
+        .or(() -> results.stream().filter(result -> result.mayMeetTarget(targetMbps)).max(Comparator.comparingInt(result -> result.run.widthMhz()))).or(() -> results.stream().filter(result -> result.run.sampleSize() >= minSampleSize)
                     .max(Comparator.comparingDouble(WidthResult::getWorstStandMbps)))
         .orElseThrow();
   }
@@ -77,16 +87,18 @@ public record WidthResult(
     return stands.stream().allMatch(stand -> stand.meetsTarget(targetMbps));
   }
 
-  double getWorstStandMbps() {
+  boolean mayMeetTarget(double targetMbps) { return stands.stream().allMatch(stand -> stand.mayMeetTarget(targetMbps)); }
+
+double getWorstStandMbps() {
     return stands.stream().mapToDouble(Stand::playedMbps).min().orElseThrow();
   }
 
-  private static Stand createStand(String name, List<ScoredBlock> blocks) {
+  private static Stand createStand(String name, List<ScoredBlock> blocks, Range error) { double nominalMbps = getWeightedMean(blocks, ClusterScore::nominalMbps);
     return new Stand(
         name,
         blocks.stream().mapToInt(ScoredBlock::seatCount).sum(),
         getWeightedMean(blocks, ClusterScore::playedMbps),
-        getWeightedMean(blocks, ClusterScore::motionShare));
+        getWeightedMean(blocks, ClusterScore::motionShare), new Range(nominalMbps / error.max(), nominalMbps / error.min()));
   }
 
   /** Omits the blocks without a scored segment, and returns 0 if none remains. */

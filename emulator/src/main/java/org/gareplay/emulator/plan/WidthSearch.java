@@ -13,7 +13,7 @@ import java.util.TreeMap;
 final class WidthSearch {
   /** Simulates a run, and charges it to the budget. */
   interface Simulator {
-    WidthResult simulateRun(Run run) throws IOException;
+    WidthResult simulateRun(Run run) throws IOException, InterruptedException;
   }
 
   private final Planner.Options options;
@@ -28,7 +28,7 @@ final class WidthSearch {
   }
 
   /** Returns the largest run of each simulated width, narrowest first. */
-  List<WidthResult> searchWidths() throws IOException {
+  List<WidthResult> searchWidths() throws IOException, InterruptedException {
     int lowIndex = -1;
     // The widest channel needs no screening: it is the answer if all others miss.
     int highIndex = options.widthsMhz().size() - 1;
@@ -48,7 +48,7 @@ final class WidthSearch {
   }
 
   /** Repeats a width only with twice the phones, or with as many as the options allow. */
-  private boolean testWidth(int index, int sampleSize) throws IOException {
+  private boolean testWidth(int index, int sampleSize) throws IOException, InterruptedException {
     WidthResult result = resultsByIndex.get(index);
     if (result == null
         || (sampleSize > result.run().sampleSize()

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.report;
 
+import java.util.List;
+import org.gareplay.emulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
@@ -31,21 +33,18 @@ final class LiveScorer implements Scorer {
   private final Map<Long, OutcomeCounts> countsByCaptureEndUs = new TreeMap<>();
   private final Durations waits = new Durations();
 
-  /** By cluster and capture time. A key segment is larger, so its phone count must not weigh. */
-  private final Map<Integer, Map<Long, DoubleSummaryStatistics>> playedMbpsByCluster =
-      new HashMap<>();
-
-  private double playedMbpsSum;
+  private final Map<String, List<Double>> renditionMbpsByStream = new HashMap<>();
+private final ClusterMeans playedMeans = new ClusterMeans();
+private final ClusterMeans nominalMeans = new ClusterMeans();
+private double playedMbpsSum;
 
   /** The capture interval of each scored segment: its start, by its end. */
   private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
 
-  LiveScorer() {
-    this(segment -> true);
-  }
+  LiveScorer(Scenario scenario) { this(scenario, segment -> true); }
 
   /** Scores only the phone-segments that {@code filter} accepts at their deadline. */
-  LiveScorer(Predicate<PhoneSegmentJoiner.PhoneSegment> filter) {
+  LiveScorer(Scenario scenario, Predicate<PhoneSegmentJoiner.PhoneSegment> filter) { scenario.streams().forEach(stream -> renditionMbpsByStream.put(stream.name(), stream.encoding().listMbps(stream.mbps())));
     joiner =
         new PhoneSegmentJoiner(
             segment -> {
@@ -105,11 +104,7 @@ final class LiveScorer implements Scorer {
     OutcomeCounts counts = countsByCluster.getOrDefault(cluster, new OutcomeCounts());
     return new ClusterScore(
         counts.getScoredCount(),
-        playedMbpsByCluster.getOrDefault(cluster, Map.of()).values().stream()
-            .mapToDouble(DoubleSummaryStatistics::getAverage)
-            .average()
-            .orElse(0),
-        Objects.requireNonNullElse(counts.getMotionShare(), 0.0));
+        playedMeans.getMean(cluster), nominalMeans.getMean(cluster),Objects.requireNonNullElse(counts.getMotionShare(), 0.0));
   }
 
   OutcomeCounts getPhoneCounts(int phone) {
@@ -147,21 +142,17 @@ final class LiveScorer implements Scorer {
     countsByCaptureEndUs
         .computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts())
         .addOutcome(outcome);
-    double playedMbps = 0;
+    double playedMbps = 0; double nominalMbps = 0;
     if (played != null && outcome.isWhole()) {
       waits.addDuration(played.timeUs() - captured.timeUs());
       playedMbps =
           Ratios.getMbps(
               captured.renditions().get(played.rendition()).byteCount(), captured.durationMs());
-      playedMbpsSum += playedMbps;
+      playedMbpsSum += playedMbps; nominalMbps = renditionMbpsByStream.getOrDefault(captured.stream(), List.of()).stream().skip(played.rendition()).findFirst().orElse(playedMbps);
     } else {
       waits.addInfinite();
     }
-    playedMbpsByCluster
-        .computeIfAbsent(scored.cluster(), key -> new TreeMap<>())
-        .computeIfAbsent(captured.timeUs(), key -> new DoubleSummaryStatistics())
-        .accept(playedMbps);
-  }
+    playedMeans.addValue(scored, playedMbps); nominalMeans.addValue(scored, nominalMbps);}
 
   private static boolean hasWrongHash(Played played, Captured captured) {
     String expected = captured.findExpectedHash(played);
@@ -172,4 +163,14 @@ final class LiveScorer implements Scorer {
       Collection<OutcomeCounts> groups, Function<OutcomeCounts, @Nullable Double> getter) {
     return groups.stream().map(getter).min(Comparator.naturalOrder()).orElse(null);
   }
+
+/** Averages over segments. A key segment is larger, so its phone count must not weigh. */
+private static final class ClusterMeans {
+private final Map<Integer, Map<Long, DoubleSummaryStatistics>> valuesByCluster = new HashMap<>();
+
+void addValue(PhoneSegmentJoiner.PhoneSegment scored, double value) {
+valuesByCluster.computeIfAbsent(scored.cluster(), key -> new TreeMap<>()).computeIfAbsent(scored.captured().timeUs(), key -> new DoubleSummaryStatistics()).accept(value); }
+
+double getMean(int cluster) { return valuesByCluster.getOrDefault(cluster, Map.of()).values().stream().mapToDouble(DoubleSummaryStatistics::getAverage).average().orElse(0); }
+}
 }

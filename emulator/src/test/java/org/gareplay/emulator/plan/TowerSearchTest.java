@@ -15,20 +15,20 @@ class TowerSearchTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {1, 5, 11, 13, 100, 5000})
-  void answer_isIndependentOfTheDeclaredCapacity(double declaredMbps) throws IOException {
+  void answer_isIndependentOfTheDeclaredCapacity(double declaredMbps) throws IOException, InterruptedException {
     assertThat(findCapacity(declaredMbps, 100, List.of(20, 40, 80)))
         .isEqualTo(new TowerSearch.Result(40, 100, 10, 15, true));
     assertThat(runs).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(2 + TowerSearch.RUN_COUNT);
   }
 
   @Test
-  void narrowChannel_hasNoSufficientCapacity() throws IOException {
+  void narrowChannel_hasNoSufficientCapacity() throws IOException, InterruptedException {
     assertThat(findCapacity(100, 100, List.of(20)))
         .isEqualTo(new TowerSearch.Result(20, 0, 1000, 0, true));
   }
 
   @Test
-  void timeLimit_leavesTheKnownBounds() throws IOException {
+  void timeLimit_leavesTheKnownBounds() throws IOException, InterruptedException {
     assertThat(findCapacity(100, 0, List.of(40)))
         .isEqualTo(new TowerSearch.Result(40, 100, 0, 100, false));
     assertThat(findCapacity(5, 0, List.of(40)))
@@ -38,7 +38,7 @@ class TowerSearchTest {
   }
 
   private TowerSearch.Result findCapacity(
-      double declaredMbps, int maxRunCount, List<Integer> widthsMhz) throws IOException {
+      double declaredMbps, int maxRunCount, List<Integer> widthsMhz) throws IOException, InterruptedException {
     List<WidthResult> knownResults =
         widthsMhz.stream().map(width -> createResult(new Run(width, declaredMbps, 100))).toList();
     TowerSearch.Simulator simulator =

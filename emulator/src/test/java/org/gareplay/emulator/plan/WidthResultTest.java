@@ -1,5 +1,6 @@
 package org.gareplay.emulator.plan;
 
+import org.gareplay.emulator.scenario.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -40,10 +41,10 @@ class WidthResultTest {
         0,
         BLOCKS,
         List.of(
-            new ClusterScore(9, 4, 1),
-            new ClusterScore(9, 2, 1),
-            new ClusterScore(0, 0, 0),
-            new ClusterScore(9, lastMbps, lastMotionShare)));
+            new ClusterScore(9, 4, 4, 1),
+            new ClusterScore(9, 2, 2, 1),
+            new ClusterScore(0, 0, 0, 0),
+            new ClusterScore(9, lastMbps, lastMbps, lastMotionShare)), new Range(1, 1));
   }
 
   private static SeatBlock createBlock(String stand, int seatCount) {

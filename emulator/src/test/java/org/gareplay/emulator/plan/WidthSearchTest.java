@@ -16,7 +16,7 @@ class WidthSearchTest {
   @ParameterizedTest
   @CsvSource({"20, 20, 40 20 20", "40, 40, 40 20 40", "80, 80, 40 80", "160, 80, 40 80"})
   void selectedWidth_getsEverySeat(int sufficientMhz, int expectedMhz, String expectedWidths)
-      throws IOException {
+      throws IOException, InterruptedException {
     Run selected = selectRun(200, run -> run.widthMhz() >= sufficientMhz);
     assertThat(selected).isEqualTo(new Run(expectedMhz, 100, 100));
     assertThat(runs)
@@ -26,26 +26,26 @@ class WidthSearchTest {
 
   @ParameterizedTest
   @CsvSource({"20", "40", "80"})
-  void arena_getsAtLeastHalfOfTheSeats(int sufficientMhz) throws IOException {
+  void arena_getsAtLeastHalfOfTheSeats(int sufficientMhz) throws IOException, InterruptedException {
     assertThat(selectRun(400, run -> run.widthMhz() >= sufficientMhz).sampleSize())
         .isBetween(50, 99);
   }
 
   @Test
-  void optimisticSample_isOverruledByEverySeat() throws IOException {
+  void optimisticSample_isOverruledByEverySeat() throws IOException, InterruptedException {
     Run selected = selectRun(200, run -> run.widthMhz() >= (run.sampleSize() == 100 ? 80 : 40));
     assertThat(selected.widthMhz()).isEqualTo(80);
   }
 
   @ParameterizedTest
   @CsvSource({"20, 20", "40, 40", "80, 80", "160, 80"})
-  void largestGround_needsTwoRuns(int sufficientMhz, int expectedMhz) throws IOException {
+  void largestGround_needsTwoRuns(int sufficientMhz, int expectedMhz) throws IOException, InterruptedException {
     assertThat(selectRun(1000, run -> run.widthMhz() >= sufficientMhz).widthMhz())
         .isEqualTo(expectedMhz);
     assertThat(runs).hasSize(2);
   }
 
-  private Run selectRun(int blockCount, Predicate<Run> meetsTarget) throws IOException {
+  private Run selectRun(int blockCount, Predicate<Run> meetsTarget) throws IOException, InterruptedException {
     RunBudget budget = RunBudgetTest.createBudget(blockCount, 10);
     WidthSearch.Simulator simulator =
         run -> {

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.realtime;
 
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -100,7 +101,7 @@ class HostRestartTest {
   void processThatIsStillStartingAfterTheWarmUpIsLaunchedAgain() throws IOException {
     try (RadioServer radio =
         new RadioServer(
-            new InetSocketAddress(Address.LOOPBACK_HOST, 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             1,
             new RadioSession.Timing(500, 500))) {
       ProcessRegistry registry =
