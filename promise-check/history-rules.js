@@ -57,6 +57,7 @@ export function listScoredSegments(events, scenario) {
     if (getCaptureStartMs(capture) < 1000 * (scenario.warmup_s ?? 6)) return [];
     const publication = publications.get(getSegmentKey(capture));
     const deadlineMs = (publication ?? capture).t_ms + (scenario.playout_delay_ms ?? 2000);
+    if (deadlineMs > 1000 * (scenario.duration_s ?? 60)) return [];
     return intervals
       .filter((interval) => interval.stream === capture.stream)
       .filter((interval) => interval.startMs <= startMs && interval.endMs >= deadlineMs)

@@ -18,8 +18,10 @@ final class AggregateRows {
 
   /** Rejects an isolated seat that is the sum or mean of the preceding seats, or of all others. */
   static void rejectAggregates(List<Seat> seats, Map<Seat, Integer> rowNumbersBySeat) {
-    List<double[]> points = seats.stream().map(seat -> new double[] {seat.xM(), seat.yM(), seat.zM()}).toList();
-    double[] totals = points.stream().reduce(new double[3], (sums, point) -> addScaled(sums, 1, point));
+    List<double[]> points =
+        seats.stream().map(seat -> new double[] {seat.xM(), seat.yM(), seat.zM()}).toList();
+    double[] totals =
+        points.stream().reduce(new double[3], (sums, point) -> addScaled(sums, 1, point));
     double[] precedingSums = new double[3];
     for (int index = 0; index < points.size(); index++) {
       double[] point = points.get(index);
@@ -29,9 +31,12 @@ final class AggregateRows {
       }
       // In a sparse, regular survey a seat in the middle is the mean of the others.
       boolean isBoundary = index == 0 || index == points.size() - 1;
-      if (!kind.isEmpty() && isIsolated(points, index) && (isBoundary || !isIsolated(points, index - 1))) {
+      if (!kind.isEmpty()
+          && isIsolated(points, index)
+          && (isBoundary || !isIsolated(points, index - 1))) {
         throw new IllegalArgumentException(
-            "row %d: the coordinates are the %s of other rows; delete the row if it is a total".formatted(rowNumbersBySeat.get(seats.get(index)), kind));
+            "row %d: the coordinates are the %s of other rows; delete the row if it is a total"
+                .formatted(rowNumbersBySeat.get(seats.get(index)), kind));
       }
       precedingSums = addScaled(precedingSums, 1, point);
     }
@@ -45,12 +50,18 @@ final class AggregateRows {
     if (getDistanceM(point, sums) <= ROUNDING_ERROR_M * Math.sqrt(3.0 * rowCount)) {
       return "sums";
     }
-    return getDistanceM(point, addScaled(new double[3], 1.0 / rowCount, sums)) <= 2 * ROUNDING_ERROR_M ? "means" : "";
+    return getDistanceM(point, addScaled(new double[3], 1.0 / rowCount, sums))
+            <= 2 * ROUNDING_ERROR_M
+        ? "means"
+        : "";
   }
 
   private static boolean isIsolated(List<double[]> points, int index) {
     return IntStream.range(0, points.size())
-        .noneMatch(other -> other != index && getDistanceM(points.get(index), points.get(other)) <= NEIGHBOUR_DISTANCE_M);
+        .noneMatch(
+            other ->
+                other != index
+                    && getDistanceM(points.get(index), points.get(other)) <= NEIGHBOUR_DISTANCE_M);
   }
 
   private static double[] addScaled(double[] first, double factor, double[] second) {

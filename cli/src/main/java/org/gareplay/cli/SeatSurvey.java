@@ -91,7 +91,8 @@ record SeatSurvey(Spreadsheet sheet, List<Seat> seats, Ground ground) {
                   rowNumbersBySeat.get(block.seats().get(0)),
                   Spreadsheet.quoteCell(block.stand())));
     }
-    AggregateRows.rejectAggregates(seats, rowNumbersBySeat); return new SeatSurvey(sheet, seats, ground);
+    AggregateRows.rejectAggregates(seats, rowNumbersBySeat);
+    return new SeatSurvey(sheet, seats, ground);
   }
 
   /** Maps each spelling of a name in {@code column} to that name's most frequent spelling. */

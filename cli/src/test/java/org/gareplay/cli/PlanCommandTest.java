@@ -119,22 +119,30 @@ class PlanCommandTest {
   }
 
   @Test
-void topRendition_meetsItsNominalBitrateOnEverySeed() throws IOException {
-assertThat(runCommand(createSmallGround(), "--widths=20", "--duration=20", "--target-mbps=4")).isZero();
+  void topRendition_meetsItsNominalBitrateOnEverySeed() throws IOException {
+    assertThat(runCommand(createSmallGround(), "--widths=20", "--duration=20", "--target-mbps=4"))
+        .isZero();
 
-assertThat(output.toString()).contains("on 5 seeds");
-assertThat(directory.resolve("plan/20mhz-seed-5/report.json")).exists();
-}
+    assertThat(output.toString()).contains("on 5 seeds");
+    assertThat(directory.resolve("plan/20mhz-seed-5/report.json")).exists();
+  }
 
-@Test
-void smallSampleNearTheTarget_decidesNothing() throws IOException {
-assertThat(runCommand(createSeats(), "--widths=20,40", "--duration=20", "--sample=10", "--target-mbps=3")).isEqualTo(1);
+  @Test
+  void smallSampleNearTheTarget_decidesNothing() throws IOException {
+    assertThat(
+            runCommand(
+                createSeats(), "--widths=20,40", "--duration=20", "--sample=10", "--target-mbps=3"))
+        .isEqualTo(1);
 
-assertThat(VenueFile.readFile(directory.resolve("plan/venue.json")).radio().widthMhz()).isEqualTo(40);
-assertThat(output.toString()).contains("the sample cannot decide").doesNotContain("Below the target", "misses the target");
-}
+    assertThat(VenueFile.readFile(directory.resolve("plan/venue.json")).radio().widthMhz())
+        .isEqualTo(40);
+    assertThat(output.toString())
+        .contains("the sample cannot decide")
+        .doesNotContain("Below the target", "misses the target");
+  }
 
-@Test void screenedWidth_hasNoFigures() throws IOException {
+  @Test
+  void screenedWidth_hasNoFigures() throws IOException {
     assertThat(runCommand(createSeats(), "--sample=10", "--sector-mbps=1", "--duration=20"))
         .isEqualTo(1);
     assertThat(output.toString())
@@ -197,9 +205,11 @@ assertThat(output.toString()).contains("the sample cannot decide").doesNotContai
         .isCloseTo(report.getNumber("played_mbps"), within(0.05));
   }
 
-  private static String createSmallGround() { return createSeats().lines().limit(13).collect(Collectors.joining("\n")); }
+  private static String createSmallGround() {
+    return createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+  }
 
-/** Returns 50 seats at each of two heights, with decimal commas. */
+  /** Returns 50 seats at each of two heights, with decimal commas. */
   private static String createSeats() {
     StringBuilder csv = new StringBuilder("Stand;X_m;y_m;z_m\n");
     for (int index = 0; index < 100; index++) {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the scored phone-segments and joins each with its outcome. A phone-segment is scored if its
- * capture starts after the warm-up and the phone is online from the capture start of its group of
- * pictures until the deadline. Outcomes are held only until their deadline, so memory does not grow
- * with the length of the run.
+ * capture starts after the warm-up, its deadline lies within the run, and the phone is online from
+ * the capture start of its group of pictures until the deadline. Outcomes are held only until their
+ * deadline, so memory does not grow with the length of the run.
  */
 public final class PhoneSegmentJoiner implements HistoryAnalyser {
   /** Allows for the clock error of a phone. */
@@ -62,6 +62,7 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
   private final PriorityQueue<Published> deadlines =
       new PriorityQueue<>(Comparator.comparingLong(Published::deadlineUs));
   private long warmupUs;
+  private long endUs = Long.MAX_VALUE;
   private long playoutDelayUs = 2_000_000;
 
   public PhoneSegmentJoiner(Consumer<PhoneSegment> sink) {
@@ -105,6 +106,7 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
 
   @Override
   public void finishHistory(long endUs) {
+    this.endUs = endUs;
     joinPublishedSegments(Long.MAX_VALUE);
     List.copyOf(pendingCaptures.keySet()).forEach(key -> joinSegment(key, null));
   }
@@ -131,6 +133,9 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
     Captured captured = pending.captured();
     long deadlineUs =
         published == null ? captured.timeUs() + playoutDelayUs : published.deadlineUs();
+    if (deadlineUs > endUs) {
+      return;
+    }
     for (Session session : sessions) {
       Online start = session.start;
       if (start.timeUs() <= pending.groupStartUs()

@@ -1,14 +1,14 @@
 package org.gareplay.emulator.plan;
 
-import java.util.Map;
-import java.util.Comparator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
 import org.gareplay.emulator.report.HtmlPage;
@@ -22,15 +22,21 @@ import org.gareplay.emulator.report.HtmlPage;
 public record Plan(
     Ground ground,
     Planner.Options options,
-    int durationS, int seedCount, Map<Run, Long> marginalRuns,
+    int durationS,
+    int seedCount,
+    Map<Run, Long> marginalRuns,
     List<WidthResult> results,
     TowerSearch.Result tower,
     int fullTimeLimitMin) {
   public static final String PAGE_FILE_NAME = "plan.html";
 
   /** Returns the width of the venue file: the one that the tower capacity was found for, if any. */
-public WidthResult getSelectedResult() { return results.stream().filter(result -> tower.sufficientMbps() > 0 && result.run().widthMhz() == tower.widthMhz()).findFirst()
-.orElseGet(() -> WidthResult.selectResult(results, options.targetMbps())); }
+  public WidthResult getSelectedResult() {
+    return results.stream()
+        .filter(result -> tower.sufficientMbps() > 0 && result.run().widthMhz() == tower.widthMhz())
+        .findFirst()
+        .orElseGet(() -> WidthResult.selectResult(results, options.targetMbps()));
+  }
 
   public boolean meetsTarget() {
     return getSelectedResult().meetsTarget(options.targetMbps());
@@ -153,8 +159,17 @@ public WidthResult getSelectedResult() { return results.stream().filter(result -
       }
     }
     conclusions.add(describeTower());
-marginalRuns.keySet().stream().sorted(Comparator.comparingInt(Run::widthMhz).thenComparingDouble(Run::sectorMbps))
-.map(run -> "%d MHz with %s Mbit/s per sector meets the target on only %d of %d seeds.".formatted(run.widthMhz(), JsonField.formatNumber(run.sectorMbps()), marginalRuns.get(run), seedCount)).forEach(conclusions::add);
+    marginalRuns.keySet().stream()
+        .sorted(Comparator.comparingInt(Run::widthMhz).thenComparingDouble(Run::sectorMbps))
+        .map(
+            run ->
+                "%d MHz with %s Mbit/s per sector meets the target on only %d of %d seeds."
+                    .formatted(
+                        run.widthMhz(),
+                        JsonField.formatNumber(run.sectorMbps()),
+                        marginalRuns.get(run),
+                        seedCount))
+        .forEach(conclusions::add);
     conclusions.add(describeSimulation());
     return conclusions;
   }
@@ -165,7 +180,9 @@ marginalRuns.keySet().stream().sorted(Comparator.comparingInt(Run::widthMhz).the
         return "%d MHz %s the target in a sample of %d phones, which is too small for figures; --widths %d simulates that width alone."
             .formatted(
                 widthMhz,
-                result.meetsTarget(options.targetMbps()) ? "meets" : result.mayMeetTarget(options.targetMbps()) ? "is too near" : "misses",
+                result.meetsTarget(options.targetMbps())
+                    ? "meets"
+                    : result.mayMeetTarget(options.targetMbps()) ? "is too near" : "misses",
                 countPhones(result),
                 widthMhz);
       }
@@ -174,7 +191,13 @@ marginalRuns.keySet().stream().sorted(Comparator.comparingInt(Run::widthMhz).the
         .formatted(
             widthMhz,
             widthMhz < getSelectedResult().run().widthMhz()
-                ? (results.stream().anyMatch(result -> result.run().widthMhz() > widthMhz && !result.mayMeetTarget(options.targetMbps())) ? "a wider channel misses" : "a wider channel may miss")
+                ? (results.stream()
+                        .anyMatch(
+                            result ->
+                                result.run().widthMhz() > widthMhz
+                                    && !result.mayMeetTarget(options.targetMbps()))
+                    ? "a wider channel misses"
+                    : "a wider channel may miss")
                 : "a narrower channel meets");
   }
 
@@ -198,10 +221,19 @@ marginalRuns.keySet().stream().sorted(Comparator.comparingInt(Run::widthMhz).the
             JsonField.formatNumber(options.sectorMbps()));
     int widthMhz = getSelectedResult().run().widthMhz();
     if (!meetsTarget() && getSelectedResult().mayMeetTarget(options.targetMbps())) {
-return "Channel: the sample cannot decide whether %d MHz gives %s.".formatted(widthMhz, target); }
-return meetsTarget() ? "Channel: %d MHz is the narrowest simulated width that gives %s."
+      return "Channel: the sample cannot decide whether %d MHz gives %s."
+          .formatted(widthMhz, target);
+    }
+    return meetsTarget()
+        ? "Channel: %d MHz is the narrowest simulated width that gives %s."
             .formatted(widthMhz, target)
-        : "Channel: no simulated width gives %s; %d MHz %s.".formatted(target, widthMhz, tower.sufficientMbps() > 0 ? "needs only a larger tower" : "has the highest bitrate in the worst stand");
+        : "Channel: no simulated width gives %s; %d MHz %s."
+            .formatted(
+                target,
+                widthMhz,
+                tower.sufficientMbps() > 0
+                    ? "needs only a larger tower"
+                    : "has the highest bitrate in the worst stand");
   }
 
   private String describeTower() {
@@ -217,7 +249,12 @@ return meetsTarget() ? "Channel: %d MHz is the narrowest simulated width that gi
             && results.stream().noneMatch(result -> result.run().sampleSize() > tower.sampleSize());
     return (!limiting ? "Tower: " : "The tower is the limit, not the channel: ")
         + "%s Mbit/s per sector meets the target at %d MHz"
-            .formatted(JsonField.formatNumber(meetsTarget() ? Math.min(options.sectorMbps(), tower.sufficientMbps()) : tower.sufficientMbps()), tower.widthMhz())
+            .formatted(
+                JsonField.formatNumber(
+                    meetsTarget()
+                        ? Math.min(options.sectorMbps(), tower.sufficientMbps())
+                        : tower.sufficientMbps()),
+                tower.widthMhz())
         + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
         + (tower.complete() ? "" : " A smaller capacity may suffice.")
         + (ground.isSampled(tower.sampleSize())
@@ -227,13 +264,18 @@ return meetsTarget() ? "Channel: %d MHz is the narrowest simulated width that gi
   }
 
   private String describeSampleRange() {
-WidthResult result = getSelectedResult();
-double worstMbps = result.getWorstStandMbps();
-return isRepresentative(result) ? "" : String.format(Locale.ROOT, " With every seat, expect %.2f to %.2f Mbit/s in the worst stand; the lower end must meet the target.",
- worstMbps / WidthResult.SAMPLE_ERROR.max(), Math.min(Planner.MAX_TARGET_MBPS, worstMbps / WidthResult.SAMPLE_ERROR.min()));
-}
+    WidthResult result = getSelectedResult();
+    double worstMbps = result.getWorstStandMbps();
+    return isRepresentative(result)
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            " With every seat, expect %.2f to %.2f Mbit/s in the worst stand; the lower end must meet the target.",
+            worstMbps / WidthResult.SAMPLE_ERROR.max(),
+            Math.min(Planner.MAX_TARGET_MBPS, worstMbps / WidthResult.SAMPLE_ERROR.min()));
+  }
 
-private String describeSimulation() {
+  private String describeSimulation() {
     Run run = getSelectedResult().run();
     return "Simulated %d phones for %d seats at %d MHz, for %d s. Blocks: %d; sectors: %d."
             .formatted(
@@ -242,7 +284,12 @@ private String describeSimulation() {
                 run.widthMhz(),
                 durationS,
                 ground.listBlocks().size(),
-                ground.sectors().size()) + (seedCount == 1 ? " Each run has one seed, so leave a margin." : " Each run must meet the target on " + seedCount + " seeds.") + describeSampleRange() + (ground.isSampled(run.sampleSize())
+                ground.sectors().size())
+        + (seedCount == 1
+            ? " Each run has one seed, so leave a margin."
+            : " Each run must meet the target on " + seedCount + " seeds.")
+        + describeSampleRange()
+        + (ground.isSampled(run.sampleSize())
             ? " A sample can misjudge the bitrate by a rendition, and which stands freeze."
             : "")
         + (!tower.complete()

@@ -1,8 +1,5 @@
 package org.gareplay.emulator.plan;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import org.gareplay.emulator.scenario.Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.experiment.ParallelJobs;
 import org.gareplay.emulator.json.JsonField;
 import org.gareplay.emulator.report.ClusterScore;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Range;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
@@ -29,9 +28,9 @@ public final class Planner {
   public static final int MIN_DURATION_S = 20;
 
   /** The bitrate of the top rendition. */
-public static final int MAX_TARGET_MBPS = 4;
+  public static final int MAX_TARGET_MBPS = 4;
 
-/** Five heads and as many members. */
+  /** Five heads and as many members. */
   public static final int MIN_SAMPLE_SIZE = 10;
 
   private static final String VENUE_FILE_NAME = "venue.json";
@@ -63,8 +62,8 @@ public static final int MAX_TARGET_MBPS = 4;
   private final RunBudget budget;
   private final Map<Run, Double> completedCostByRun = new ConcurrentHashMap<>();
 
-/** The runs that meet the target on only some seeds, with the number of those. */
-private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
+  /** The runs that meet the target on only some seeds, with the number of those. */
+  private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
 
   /** Several threads call {@code progressListener}, with the completed share of the work. */
   public Planner(Ground ground, Options options, Path directory, DoubleConsumer progressListener) {
@@ -92,8 +91,16 @@ private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
                     : options.widthsMhz());
     Plan plan =
         new Plan(
-            ground, options, budget.getDurationS(), budget.getSeedCount(), Map.copyOf(marginalRuns), results, tower, budget.getFullTimeLimitMin());
-    Run plannedRun = plan.getSelectedResult().run(); writeVenueFile(plannedRun.widthMhz());
+            ground,
+            options,
+            budget.getDurationS(),
+            budget.getSeedCount(),
+            Map.copyOf(marginalRuns),
+            results,
+            tower,
+            budget.getFullTimeLimitMin());
+    Run plannedRun = plan.getSelectedResult().run();
+    writeVenueFile(plannedRun.widthMhz());
     Files.writeString(directory.resolve(SCENARIO_FILE_NAME), formatScenario(plannedRun));
     plan.writePage(directory);
     return plan;
@@ -144,21 +151,37 @@ private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
   }
 
   /** Returns the result of the first seed that misses the target, or else of seed 1. */
-private WidthResult simulateRun(Run run, String directoryName, int threadCount) throws IOException, InterruptedException {
-int jobCount = Math.max(1, Math.min(threadCount, budget.getSeedCount()));
-List<WidthResult> results = ParallelJobs.runJobs(jobCount, IntStream.rangeClosed(1, budget.getSeedCount()).boxed().toList(),
-seed -> simulateSeed(run, seed, directoryName + (seed == 1 ? "" : "-seed-" + seed), threadCount / jobCount));
-List<WidthResult> misses = results.stream().filter(result -> !result.meetsTarget(options.targetMbps())).toList();
-if (!misses.isEmpty() && misses.size() < results.size()) { marginalRuns.put(run, (long) results.size() - misses.size()); }
-return (misses.isEmpty() ? results : misses).get(0);
-}
+  private WidthResult simulateRun(Run run, String directoryName, int threadCount)
+      throws IOException, InterruptedException {
+    int jobCount = Math.max(1, Math.min(threadCount, budget.getSeedCount()));
+    List<WidthResult> results =
+        ParallelJobs.runJobs(
+            jobCount,
+            IntStream.rangeClosed(1, budget.getSeedCount()).boxed().toList(),
+            seed ->
+                simulateSeed(
+                    run,
+                    seed,
+                    directoryName + (seed == 1 ? "" : "-seed-" + seed),
+                    threadCount / jobCount));
+    List<WidthResult> misses =
+        results.stream().filter(result -> !result.meetsTarget(options.targetMbps())).toList();
+    if (!misses.isEmpty() && misses.size() < results.size()) {
+      marginalRuns.put(run, (long) results.size() - misses.size());
+    }
+    return (misses.isEmpty() ? results : misses).get(0);
+  }
 
-private WidthResult simulateSeed(Run run, int seed, String directoryName, int threadCount) throws IOException {
+  private WidthResult simulateSeed(Run run, int seed, String directoryName, int threadCount)
+      throws IOException {
     Scenario scenario =
         ScenarioParser.parseJson(
             formatScenario(run),
             directory,
-            List.of("seed=" + seed, "radio.width_mhz=" + run.widthMhz(), "tower.sector_mbps=" + run.sectorMbps()));
+            List.of(
+                "seed=" + seed,
+                "radio.width_mhz=" + run.widthMhz(),
+                "tower.sector_mbps=" + run.sectorMbps()));
     Path runDirectory = directory.resolve(directoryName);
     long seedCost = budget.getCost(run.sampleSize()) / budget.getSeedCount();
     Report report =
@@ -170,13 +193,15 @@ private WidthResult simulateSeed(Run run, int seed, String directoryName, int th
                 SimulationOptions.PayloadMode.AUTO,
                 false,
                 null,
-                timeS -> reportProgress(run, seedCost * (seed - 1 + timeS / scenario.durationS()))));
+                timeS ->
+                    reportProgress(run, seedCost * (seed - 1 + timeS / scenario.durationS()))));
     return WidthResult.createResult(
         run,
         report.getNumber("tower_peak_mbps"),
         (long) report.getNumber("violation_count"),
         ground.listBlocks(),
-        ClusterScore.readScores(scenario, runDirectory), ground.isRepresentative(run.sampleSize()) ? new Range(1, 1) : WidthResult.SAMPLE_ERROR);
+        ClusterScore.readScores(scenario, runDirectory),
+        ground.isRepresentative(run.sampleSize()) ? new Range(1, 1) : WidthResult.SAMPLE_ERROR);
   }
 
   private void reportProgress(Run run, double completedCost) {

@@ -15,7 +15,8 @@ final class RunBudget {
   /** A block's heads and its share of an edge cost as much as this many members. */
   private static final int BLOCK_PHONE_COUNT = 16;
 
-  private static final int MAX_DEFAULT_DURATION_S = 44; private static final int MAX_SEED_COUNT = 5;
+  private static final int MAX_DEFAULT_DURATION_S = 44;
+  private static final int MAX_SEED_COUNT = 5;
 
   private final Ground ground;
   private final int widthCount;
@@ -23,7 +24,8 @@ final class RunBudget {
   private final int minSampleSize;
   private final int maxSampleSize;
   private final int durationS;
-  private final int seedCount; private final long limit;
+  private final int seedCount;
+  private final long limit;
   private long spentCost;
 
   RunBudget(Ground ground, Planner.Options options) {
@@ -33,7 +35,14 @@ final class RunBudget {
     fullSampleSize =
         ground.listBlocks().stream().mapToInt(block -> block.seats().size()).max().orElseThrow();
     durationS = chooseDurationS(options.durationS());
-    seedCount = (int) Math.max(1, Math.min(MAX_SEED_COUNT, limit / (getMaxRunCount() * countPhones(fullSampleSize) * durationS))); Integer requestedSize = options.sampleSize();
+    seedCount =
+        (int)
+            Math.max(
+                1,
+                Math.min(
+                    MAX_SEED_COUNT,
+                    limit / (getMaxRunCount() * countPhones(fullSampleSize) * durationS)));
+    Integer requestedSize = options.sampleSize();
     minSampleSize =
         Math.min(fullSampleSize, requestedSize == null ? Planner.MIN_SAMPLE_SIZE : requestedSize);
     if (ground.countPhones(minSampleSize) > Limits.MAX_PHONE_COUNT) {
@@ -52,9 +61,11 @@ final class RunBudget {
   }
 
   /** Returns on how many seeds each run must meet the target. Seats and duration come first. */
-int getSeedCount() { return seedCount; }
+  int getSeedCount() {
+    return seedCount;
+  }
 
-int getMaxSampleSize() {
+  int getMaxSampleSize() {
     return maxSampleSize;
   }
 

@@ -89,7 +89,8 @@ public final class TowerSearch {
   }
 
   /** Returns null if the answer is unknown. More capacity is assumed to do no harm. */
-  private @Nullable Boolean testCapacity(int widthMhz, int sectorMbps) throws IOException, InterruptedException {
+  private @Nullable Boolean testCapacity(int widthMhz, int sectorMbps)
+      throws IOException, InterruptedException {
     if (isKnownSufficient(widthMhz, sectorMbps)) {
       return true;
     }

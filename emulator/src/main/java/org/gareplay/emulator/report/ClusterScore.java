@@ -15,11 +15,13 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.protocol.tower.DownlinkMessage;
 
-/** A report's live figures for one cluster. The means are 0 if {@code scoredCount} is.
+/**
+ * A report's live figures for one cluster. The means are 0 if {@code scoredCount} is.
  *
  * @param nominalMbps like {@code playedMbps}, but from the declared bitrates of the renditions
  */
-public record ClusterScore(long scoredCount, double playedMbps, double nominalMbps, double motionShare) {
+public record ClusterScore(
+    long scoredCount, double playedMbps, double nominalMbps, double motionShare) {
   /**
    * Scores the history of a finished run, by initial cluster. A sampled cluster is scored without
    * its heads, who miss less and are a far larger share of the sample than of the seats.
@@ -31,7 +33,8 @@ public record ClusterScore(long scoredCount, double playedMbps, double nominalMb
     List<Deque<Integer>> headsByCluster =
         Stream.<Deque<Integer>>generate(ArrayDeque::new).limit(clusters.size()).toList();
     LiveScorer scorer =
-        new LiveScorer(scenario,
+        new LiveScorer(
+            scenario,
             segment ->
                 clusters.get(segment.cluster()).getMemberWeight() == 1
                     || !headsByCluster.get(segment.cluster()).contains(segment.phone()));

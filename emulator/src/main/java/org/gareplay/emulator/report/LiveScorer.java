@@ -1,13 +1,12 @@
 package org.gareplay.emulator.report;
 
-import java.util.List;
-import org.gareplay.emulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.emulator.history.PhoneSegmentJoiner;
+import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.protocol.phone.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +34,25 @@ final class LiveScorer implements Scorer {
   private final Durations waits = new Durations();
 
   private final Map<String, List<Double>> renditionMbpsByStream = new HashMap<>();
-private final ClusterMeans playedMeans = new ClusterMeans();
-private final ClusterMeans nominalMeans = new ClusterMeans();
-private double playedMbpsSum;
+  private final ClusterMeans playedMeans = new ClusterMeans();
+  private final ClusterMeans nominalMeans = new ClusterMeans();
+  private double playedMbpsSum;
 
   /** The capture interval of each scored segment: its start, by its end. */
   private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
 
-  LiveScorer(Scenario scenario) { this(scenario, segment -> true); }
+  LiveScorer(Scenario scenario) {
+    this(scenario, segment -> true);
+  }
 
   /** Scores only the phone-segments that {@code filter} accepts at their deadline. */
-  LiveScorer(Scenario scenario, Predicate<PhoneSegmentJoiner.PhoneSegment> filter) { scenario.streams().forEach(stream -> renditionMbpsByStream.put(stream.name(), stream.encoding().listMbps(stream.mbps())));
+  LiveScorer(Scenario scenario, Predicate<PhoneSegmentJoiner.PhoneSegment> filter) {
+    scenario
+        .streams()
+        .forEach(
+            stream ->
+                renditionMbpsByStream.put(
+                    stream.name(), stream.encoding().listMbps(stream.mbps())));
     joiner =
         new PhoneSegmentJoiner(
             segment -> {
@@ -104,7 +112,9 @@ private double playedMbpsSum;
     OutcomeCounts counts = countsByCluster.getOrDefault(cluster, new OutcomeCounts());
     return new ClusterScore(
         counts.getScoredCount(),
-        playedMeans.getMean(cluster), nominalMeans.getMean(cluster),Objects.requireNonNullElse(counts.getMotionShare(), 0.0));
+        playedMeans.getMean(cluster),
+        nominalMeans.getMean(cluster),
+        Objects.requireNonNullElse(counts.getMotionShare(), 0.0));
   }
 
   OutcomeCounts getPhoneCounts(int phone) {
@@ -142,17 +152,25 @@ private double playedMbpsSum;
     countsByCaptureEndUs
         .computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts())
         .addOutcome(outcome);
-    double playedMbps = 0; double nominalMbps = 0;
+    double playedMbps = 0;
+    double nominalMbps = 0;
     if (played != null && outcome.isWhole()) {
       waits.addDuration(played.timeUs() - captured.timeUs());
       playedMbps =
           Ratios.getMbps(
               captured.renditions().get(played.rendition()).byteCount(), captured.durationMs());
-      playedMbpsSum += playedMbps; nominalMbps = renditionMbpsByStream.getOrDefault(captured.stream(), List.of()).stream().skip(played.rendition()).findFirst().orElse(playedMbps);
+      playedMbpsSum += playedMbps;
+      nominalMbps =
+          renditionMbpsByStream.getOrDefault(captured.stream(), List.of()).stream()
+              .skip(played.rendition())
+              .findFirst()
+              .orElse(playedMbps);
     } else {
       waits.addInfinite();
     }
-    playedMeans.addValue(scored, playedMbps); nominalMeans.addValue(scored, nominalMbps);}
+    playedMeans.addValue(scored, playedMbps);
+    nominalMeans.addValue(scored, nominalMbps);
+  }
 
   private static boolean hasWrongHash(Played played, Captured captured) {
     String expected = captured.findExpectedHash(played);
@@ -164,13 +182,23 @@ private double playedMbpsSum;
     return groups.stream().map(getter).min(Comparator.naturalOrder()).orElse(null);
   }
 
-/** Averages over segments. A key segment is larger, so its phone count must not weigh. */
-private static final class ClusterMeans {
-private final Map<Integer, Map<Long, DoubleSummaryStatistics>> valuesByCluster = new HashMap<>();
+  /** Averages over segments. A key segment is larger, so its phone count must not weigh. */
+  private static final class ClusterMeans {
+    private final Map<Integer, Map<Long, DoubleSummaryStatistics>> valuesByCluster =
+        new HashMap<>();
 
-void addValue(PhoneSegmentJoiner.PhoneSegment scored, double value) {
-valuesByCluster.computeIfAbsent(scored.cluster(), key -> new TreeMap<>()).computeIfAbsent(scored.captured().timeUs(), key -> new DoubleSummaryStatistics()).accept(value); }
+    void addValue(PhoneSegmentJoiner.PhoneSegment scored, double value) {
+      valuesByCluster
+          .computeIfAbsent(scored.cluster(), key -> new TreeMap<>())
+          .computeIfAbsent(scored.captured().timeUs(), key -> new DoubleSummaryStatistics())
+          .accept(value);
+    }
 
-double getMean(int cluster) { return valuesByCluster.getOrDefault(cluster, Map.of()).values().stream().mapToDouble(DoubleSummaryStatistics::getAverage).average().orElse(0); }
-}
+    double getMean(int cluster) {
+      return valuesByCluster.getOrDefault(cluster, Map.of()).values().stream()
+          .mapToDouble(DoubleSummaryStatistics::getAverage)
+          .average()
+          .orElse(0);
+    }
+  }
 }

@@ -38,7 +38,9 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   private final Path outputDirectory;
   private final HistoryWriter writer;
   private final HistoryChecker checker = new HistoryChecker();
-  private final LiveScorer liveScorer; private final List<Scorer> scorers;private final FaultTimeline faults = new FaultTimeline();
+  private final LiveScorer liveScorer;
+  private final List<Scorer> scorers;
+  private final FaultTimeline faults = new FaultTimeline();
   private final DemandCounter demand;
   private long lastEventUs;
 
@@ -47,7 +49,15 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     this.venue = scenario.drawVenue();
     this.outputDirectory = outputDirectory;
     this.writer = writer;
-    this.demand = new DemandCounter(venue); this.liveScorer = new LiveScorer(scenario); this.scorers = List.of(liveScorer, new PublicationScorer(), new FailoverScorer(), new RequestScorer(), new SwitchScorer());
+    this.demand = new DemandCounter(venue);
+    this.liveScorer = new LiveScorer(scenario);
+    this.scorers =
+        List.of(
+            liveScorer,
+            new PublicationScorer(),
+            new FailoverScorer(),
+            new RequestScorer(),
+            new SwitchScorer());
   }
 
   /** Deletes the results of an earlier run, so that they cannot pass for those of a new one. */

@@ -1,12 +1,12 @@
 package org.gareplay.emulator.plan;
 
-import java.util.DoubleSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,18 +40,21 @@ class MatchDayTest {
 
   @Test
   void sampleWithHeavyLoss_cannotTopUpEveryMember() throws IOException {
-DoubleSummaryStatistics motionShares = new DoubleSummaryStatistics();
-for (int seed = 1; seed <= 5; seed++) { motionShares.accept(simulateHeavyLoss(seed).getNumber("motion_share")); }
-// Nearly all phones serve as heads at some time, so the slots bound only the mean over seeds.
-assertThat(motionShares.getMin()).isGreaterThanOrEqualTo(0.3);
-assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.9);
-}
+    DoubleSummaryStatistics motionShares = new DoubleSummaryStatistics();
+    for (int seed = 1; seed <= 5; seed++) {
+      motionShares.accept(simulateHeavyLoss(seed).getNumber("motion_share"));
+    }
+    // Nearly all phones serve as heads at some time, so the slots bound only the mean over seeds.
+    assertThat(motionShares.getMin()).isGreaterThanOrEqualTo(0.3);
+    assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.9);
+  }
 
-private Report simulateHeavyLoss(int seed) throws IOException {
+  private Report simulateHeavyLoss(int seed) throws IOException {
     Scenario scenario =
         createSample(
             List.of(createBlock(0, 4), createBlock(8, 4), createBlock(16, 4)),
-            "seed=" + seed, "warmup_s=6",
+            "seed=" + seed,
+            "warmup_s=6",
             "duration_s=12",
             "events=[]",
             "phones.loss=0.95",
@@ -63,7 +66,8 @@ private Report simulateHeavyLoss(int seed) throws IOException {
     // The whole crowd has top-up slots for 22 of 285 members, and a sampled member represents 19.
     // Without the sample filter, all 15 members get top-ups at once.
     assertThat(Collections.max(counter.memberCounts)).isBetween(1, 4);
-    return report;}
+    return report;
+  }
 
   /** GaReplay, with a count of the phones that get top-ups and no stripes for others. */
   private static final class TopUpCounter extends InterceptingPlugin {

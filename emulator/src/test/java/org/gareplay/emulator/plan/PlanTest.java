@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class PlanTest {
   @Test
   void sufficientDeclaredCapacity_isTheAnswerIfItIsBelowTheCandidate() {
-    assertThat(createPlan(25, 3, 3).formatSummary()).contains("Tower: 25 Mbit/s per sector meets the target at 20 MHz, and 20 does not");
+    assertThat(createPlan(25, 3, 3).formatSummary())
+        .contains("Tower: 25 Mbit/s per sector meets the target at 20 MHz, and 20 does not");
   }
 
   @Test
@@ -18,8 +19,17 @@ class PlanTest {
   }
 
   private static Plan createPlan(double sectorMbps, double narrowMbps, double wideMbps) {
-    return new Plan(Ground.divideSeats(List.of(new Seat(0, 0, 0, "A", ""))), new Planner.Options(List.of(20, 40), null, null, 2, sectorMbps, 10, 1), 44, 1, Map.of(),
-        List.of(createResult(new Run(20, sectorMbps, 1), narrowMbps), createResult(new Run(40, sectorMbps, 1), wideMbps)), new TowerSearch.Result(20, 1, 20, 30, true), 1);
+    return new Plan(
+        Ground.divideSeats(List.of(new Seat(0, 0, 0, "A", ""))),
+        new Planner.Options(List.of(20, 40), null, null, 2, sectorMbps, 10, 1),
+        44,
+        1,
+        Map.of(),
+        List.of(
+            createResult(new Run(20, sectorMbps, 1), narrowMbps),
+            createResult(new Run(40, sectorMbps, 1), wideMbps)),
+        new TowerSearch.Result(20, 1, 20, 30, true),
+        1);
   }
 
   private static WidthResult createResult(Run run, double playedMbps) {

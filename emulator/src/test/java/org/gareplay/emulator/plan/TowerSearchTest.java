@@ -15,7 +15,8 @@ class TowerSearchTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {1, 5, 11, 13, 100, 5000})
-  void answer_isIndependentOfTheDeclaredCapacity(double declaredMbps) throws IOException, InterruptedException {
+  void answer_isIndependentOfTheDeclaredCapacity(double declaredMbps)
+      throws IOException, InterruptedException {
     assertThat(findCapacity(declaredMbps, 100, List.of(20, 40, 80)))
         .isEqualTo(new TowerSearch.Result(40, 100, 10, 15, true));
     assertThat(runs).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(2 + TowerSearch.RUN_COUNT);
@@ -38,7 +39,8 @@ class TowerSearchTest {
   }
 
   private TowerSearch.Result findCapacity(
-      double declaredMbps, int maxRunCount, List<Integer> widthsMhz) throws IOException, InterruptedException {
+      double declaredMbps, int maxRunCount, List<Integer> widthsMhz)
+      throws IOException, InterruptedException {
     List<WidthResult> knownResults =
         widthsMhz.stream().map(width -> createResult(new Run(width, declaredMbps, 100))).toList();
     TowerSearch.Simulator simulator =

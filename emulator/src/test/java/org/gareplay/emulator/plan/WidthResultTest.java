@@ -1,11 +1,11 @@
 package org.gareplay.emulator.plan;
 
-import org.gareplay.emulator.scenario.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
 import org.gareplay.emulator.report.ClusterScore;
+import org.gareplay.emulator.scenario.Range;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,7 +44,8 @@ class WidthResultTest {
             new ClusterScore(9, 4, 4, 1),
             new ClusterScore(9, 2, 2, 1),
             new ClusterScore(0, 0, 0, 0),
-            new ClusterScore(9, lastMbps, lastMbps, lastMotionShare)), new Range(1, 1));
+            new ClusterScore(9, lastMbps, lastMbps, lastMotionShare)),
+        new Range(1, 1));
   }
 
   private static SeatBlock createBlock(String stand, int seatCount) {

@@ -39,13 +39,15 @@ class WidthSearchTest {
 
   @ParameterizedTest
   @CsvSource({"20, 20", "40, 40", "80, 80", "160, 80"})
-  void largestGround_needsTwoRuns(int sufficientMhz, int expectedMhz) throws IOException, InterruptedException {
+  void largestGround_needsTwoRuns(int sufficientMhz, int expectedMhz)
+      throws IOException, InterruptedException {
     assertThat(selectRun(1000, run -> run.widthMhz() >= sufficientMhz).widthMhz())
         .isEqualTo(expectedMhz);
     assertThat(runs).hasSize(2);
   }
 
-  private Run selectRun(int blockCount, Predicate<Run> meetsTarget) throws IOException, InterruptedException {
+  private Run selectRun(int blockCount, Predicate<Run> meetsTarget)
+      throws IOException, InterruptedException {
     RunBudget budget = RunBudgetTest.createBudget(blockCount, 10);
     WidthSearch.Simulator simulator =
         run -> {

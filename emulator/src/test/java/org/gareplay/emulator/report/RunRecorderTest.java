@@ -280,6 +280,13 @@ class RunRecorderTest {
             "skipped 1 segments after the loss of a head");
   }
 
+  @Test
+  void segmentWhoseDeadlineFollowsTheRunIsNotScored() throws IOException {
+    history.addOnline(0, 0).addSegment(1).addPlayed(4100, 0, 1, Outcome.FULL).addSegment(28);
+
+    assertFigures("scored_count=1 full_share=1");
+  }
+
   private void assertFigures(String expectedFigures) throws IOException {
     recordRun();
     Report report = Report.readFile(directory);
