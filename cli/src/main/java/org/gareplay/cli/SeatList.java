@@ -24,7 +24,7 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
 
   static SeatList parseSheet(Spreadsheet sheet, int blockCount) {
     // The columns that plan adds take precedence over the venue's own numbering.
-    boolean planned = sheet.hasColumn("venue_seat");
+    boolean planned = sheet.hasColumn("venue_seat") || sheet.hasColumn("venue_block");
     String blockColumn = planned ? "venue_block" : "block";
     String seatColumn = planned ? "venue_seat" : "seat";
     sheet.checkColumns(List.of(blockColumn, seatColumn), List.of("row"), List.of());

@@ -135,9 +135,9 @@ class TicketCommandTest {
       strings = {
         "block,row,seat\n0,A,1\n0,,2\n",
         "Block,Row No.,Seat\n0,B,1\n",
-        "block,seat_row,seat\n0,B,1\n"
+        "block,seat_row,seat\n0,B,1\n", "block,row,seat,venue_block\n0,B,1,0\n"
       })
-  void shouldRefuseASeatListWhoseRowsAreUnclear(String seats) throws Exception {
+  void shouldRefuseASeatListWhoseColumnsAreUnclear(String seats) throws Exception {
     TestDeployment.Result result =
         deployment.runCommand("ticket", "revoke", "--seats", writeFile(seats));
 

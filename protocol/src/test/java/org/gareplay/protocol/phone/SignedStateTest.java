@@ -1,5 +1,8 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
@@ -69,6 +72,24 @@ class SignedStateTest {
 
     assertThat(late.listOutcomes()).endsWith(Outcome.FULL, Outcome.FULL);
     assertThat(late.failures).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A phone keeps the clip entries that it accepted under a leaked key")
+  void shouldDropAForgedClipEntryAfterARotation() {
+    List<TestSegment> segments = network.streamSegments(1);
+    long matchId = member.directories.get(0).matchId();
+    member.receiveRecord(
+        network.origin.signRecord(
+            new ClipEntry(matchId, 1, "forged", "Forged", false, 2000, segments.get(0).getManifest().segment(), 1)));
+    network.origin.publishRotation();
+    network.origin.publishDirectory(false);
+    network.streamSegments(8);
+
+    member.requestClip("forged");
+    network.streamSegments(2);
+
+    assertThat(member.fetchedClipIndexes).isEmpty();
   }
 
   @Test

@@ -1,0 +1,9 @@
+# A refund list without rows revoked other seats
+
+- **Found by:** An independent test during the fixes.
+- **Symptom:** `revoked: 3`, and the tickets stayed valid.
+- **Cause:** An empty cell, or a column such as "Row No.", meant row 0.
+- **Fix:** `ticket revoke` refuses a row column with both values and empty cells, and a heading that only resembles `row`.
+- **Rejected:** The same check for issuing: lists that mix seats with and without rows are valid there.
+- **Test:** `TicketCommandTest.shouldRefuseASeatListWhoseColumnsAreUnclear`.
+- **Cost:** Not measured.
