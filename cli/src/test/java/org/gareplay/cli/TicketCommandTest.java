@@ -135,7 +135,8 @@ class TicketCommandTest {
       strings = {
         "block,row,seat\n0,A,1\n0,,2\n",
         "Block,Row No.,Seat\n0,B,1\n",
-        "block,seat_row,seat\n0,B,1\n", "block,row,seat,venue_block\n0,B,1,0\n"
+        "block,seat_row,seat\n0,B,1\n",
+        "block,row,seat,venue_block\n0,B,1,0\n"
       })
   void shouldRefuseASeatListWhoseColumnsAreUnclear(String seats) throws Exception {
     TestDeployment.Result result =

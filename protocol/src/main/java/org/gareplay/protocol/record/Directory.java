@@ -3,6 +3,7 @@ package org.gareplay.protocol.record;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -20,6 +21,10 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
   public static final int MAX_STREAM_COUNT = 16;
   public static final int MAX_NAME_BYTES = 48;
   public static final int MAX_TITLE_BYTES = 48;
+
+  /** The names that the origin gives fans' cameras. The group is the first transcoding replica. */
+  public static final Pattern FAN_CAMERA_NAME = Pattern.compile("fan-([0-2])[0-9a-f]{10}");
+
   static final int TYPE_CODE = 3;
 
   /** What a node assumes until it has received a directory. */
@@ -51,6 +56,11 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
 
     public Entry(int streamId, String name, boolean stopped) {
       this(streamId, name, stopped, StreamFormat.BASIC);
+    }
+
+    /** Returns whether this is a fan's camera that has ended. No video follows, and none is due. */
+    public boolean isEndedFanCamera() {
+      return ended && FAN_CAMERA_NAME.matcher(name).matches();
     }
 
     public Entry withStopped(boolean newStopped) {

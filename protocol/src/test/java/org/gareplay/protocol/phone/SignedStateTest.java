@@ -1,24 +1,24 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.record.ClipEntry;
-import org.gareplay.protocol.testing.TestSegment;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How keys and directories reach phones, and what phones refuse. */
 class SignedStateTest {
@@ -81,7 +81,15 @@ class SignedStateTest {
     long matchId = member.directories.get(0).matchId();
     member.receiveRecord(
         network.origin.signRecord(
-            new ClipEntry(matchId, 1, "forged", "Forged", false, 2000, segments.get(0).getManifest().segment(), 1)));
+            new ClipEntry(
+                matchId,
+                1,
+                "forged",
+                "Forged",
+                false,
+                2000,
+                segments.get(0).getManifest().segment(),
+                1)));
     network.origin.publishRotation();
     network.origin.publishDirectory(false);
     network.streamSegments(8);

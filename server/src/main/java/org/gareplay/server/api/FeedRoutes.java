@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;
@@ -29,7 +30,7 @@ final class FeedRoutes implements AutoCloseable {
   /**
    * The digit is the first host, which a replica needs until it has applied the feed's creation.
    */
-  private static final Pattern FEED_NAME = Pattern.compile("fan-([0-2])[0-9a-f]{10}");
+  private static final Pattern FEED_NAME = Directory.FAN_CAMERA_NAME;
 
   /** Below the timeouts of a forwarding replica and of the player. */
   private static final Duration END_TIMEOUT = Duration.ofSeconds(20);

@@ -42,6 +42,7 @@ final class CommandSubmitter {
     }
   }
 
+  private final OriginHost host;
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
@@ -54,6 +55,7 @@ final class CommandSubmitter {
   /** {@code localLeader} receives the requests while this replica leads. */
   CommandSubmitter(
       Replica replica, ReadBarrier barrier, long sessionId, Consumer<CommandRequest> localLeader) {
+    host = replica.host();
     context = replica.context();
     log = replica.log();
     state = replica.state();
@@ -119,7 +121,7 @@ final class CommandSubmitter {
     int leaderId = log.getLeaderId();
     if (submission.result != null
         || leaderId < 0
-        || (log.getTerm() == submission.sentTerm && context.getNowUs() < submission.retryUs)) {
+        || (log.getTerm() == submission.sentTerm && !isRetryDue(submission, leaderId))) {
       return;
     }
     submission.sentTerm = log.getTerm();
@@ -139,6 +141,14 @@ final class CommandSubmitter {
       log.sendPeerMessage(
           leaderId, out -> request.writeTo(PeerMessageKind.COMMAND_REQUEST.writeTo(out)));
     }
+  }
+
+  /** On a slow link, copies of an upload's segment would grow the queue without limit. */
+  private boolean isRetryDue(Submission submission, int leaderId) {
+    if (submission.command instanceof Command.StoreSegment && host.hasQueuedData(leaderId)) {
+      submission.retryUs = context.getNowUs() + RETRY_INTERVAL_US;
+    }
+    return context.getNowUs() >= submission.retryUs;
   }
 
   /** Completes at most one submission, because its callback may submit another. */

@@ -1,15 +1,17 @@
 package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.nio.file.Files;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class CarriedAccessTest {
   @TempDir Path directory;
 
@@ -17,18 +19,22 @@ class CarriedAccessTest {
   @ValueSource(strings = {"0", "2", "012"})
   void shouldApplyOnceWhatAnyReplicaCarries(String carrierIds) throws IOException {
     int ticketCount = 2 * Command.RevokeTickets.MAX_COUNT + 1;
-    new CarriedAccess(true, IntStream.range(0, ticketCount).boxed().collect(Collectors.toSet())).writeFile(directory);
+    new CarriedAccess(true, IntStream.range(0, ticketCount).boxed().collect(Collectors.toSet()))
+        .writeFile(directory);
     try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
       for (int id : carrierIds.chars().map(digit -> digit - '0').toArray()) {
         SimulatedDisk disk = new SimulatedDisk();
-        disk.appendBytes(CarriedAccess.FILE_NAME, Files.readAllBytes(directory.resolve(CarriedAccess.FILE_NAME)));
+        disk.appendBytes(
+            CarriedAccess.FILE_NAME,
+            Files.readAllBytes(directory.resolve(CarriedAccess.FILE_NAME)));
         cluster.replaceDisk(id, disk);
         cluster.startNode(id);
       }
       cluster.advanceMs(8000);
 
       cluster.assertConverged();
-      assertThat(IntStream.range(0, ticketCount)).allMatch(id -> cluster.edge.tickets.getSerial(id) == 1);
+      assertThat(IntStream.range(0, ticketCount))
+          .allMatch(id -> cluster.edge.tickets.getSerial(id) == 1);
       for (int id = 0; id < 3; id++) {
         assertThat(cluster.getOrigin(id).getStatus().problem()).isNull();
         assertThat(cluster.getOrigin(id).getStatus().keyIndex()).isOne();

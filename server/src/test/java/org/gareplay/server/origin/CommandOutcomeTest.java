@@ -2,6 +2,10 @@ package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.CommandResult.Status;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +81,19 @@ class CommandOutcomeTest {
     cluster.dataBlockedId = -1;
     cluster.advanceMs(4000);
     assertThat(cluster.getOrigin(followerId).getStatus().problem()).isNull();
+  }
+
+  @Test
+  void shouldNotRepeatAnUploadedSegmentThatIsStillQueued() {
+    cluster.capturing = false;
+    cluster.replicaLinkBytesPerSecond = 100_000;
+    CaptureChunk chunk = new CaptureChunk(Layers.createChunk(new byte[150_000], 1000, 2000, true));
+
+    for (int number = 0; number < 5; number++) {
+      Command store =
+          new Command.StoreSegment(new SegmentId(7, number), false, StreamFormat.BASIC, chunk);
+      assertThat(cluster.executeCommand(followerId, store).status()).isEqualTo(Status.OK);
+    }
   }
 
   private Clip getClip(String name) {

@@ -152,6 +152,9 @@ public final class PlaybackLedger {
   public List<EdgeStatus.Stream> listStreams(long nowUs, Collection<Viewer> viewers) {
     List<EdgeStatus.Stream> streams = new ArrayList<>();
     for (Directory.Entry entry : directory.streams()) {
+      if (entry.isEndedFanCamera()) {
+        continue;
+      }
       Account account = Objects.requireNonNull(accountsByStreamId.get(entry.streamId()));
       long overdueBeforeMs = account.publishedMs - directory.playoutDelayMs() - REPORT_TIMEOUT_MS;
       int viewerCount = 0;

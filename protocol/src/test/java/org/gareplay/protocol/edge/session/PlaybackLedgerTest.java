@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
@@ -46,6 +47,22 @@ class PlaybackLedgerTest {
     assertThat(Objects.requireNonNull(live.latestSegment()).ageMs()).isEqualTo(7000);
     assertThat(live.stopped()).isTrue();
     assertThat(listEdgeStreams().get(1).latestSegment()).isNull();
+  }
+
+  @Test
+  void shouldReportAnEndedCameraOnlyIfItIsTheVenues() {
+    List<Directory.Entry> streams =
+        List.of(
+            new Directory.Entry(1, "live", false).withEnded(true),
+            new Directory.Entry(2, "fan-10123456789", false).withEnded(true));
+    PlaybackLedger ledger = new PlaybackLedger();
+    ledger.addRecord(
+        SignedRecord.signRecord(
+            new Directory(1, 1, 2000, streams), 0, 0, TestOrigin.getPrivateKey(0)));
+
+    assertThat(ledger.listStreams(0, List.of()))
+        .extracting(EdgeStatus.Stream::name)
+        .containsExactly("live");
   }
 
   @Test
