@@ -11,11 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mp4Writer {
   private final OutputStream output;
+  private final int maxDurationMs;
   private @Nullable Segment previous;
   private boolean parametersChanged;
 
   public Mp4Writer(OutputStream output) {
+    this(output, Integer.MAX_VALUE);
+  }
+
+  /** Omits the frames that start at {@code maxDurationMs} or later. */
+  public Mp4Writer(OutputStream output, int maxDurationMs) {
     this.output = output;
+    this.maxDurationMs = maxDurationMs;
   }
 
   /**
@@ -34,7 +41,12 @@ public final class Mp4Writer {
     }
     previous = segment.moveAfter(previous);
     boolean needsParameters = parametersChanged && previous.startsWithKeyFrame();
-    output.write((needsParameters ? previous.inlineParameterSets() : previous).getMediaBytes());
+    Segment written =
+        (needsParameters ? previous.inlineParameterSets() : previous)
+            .slice(0, (int) (maxDurationMs - previous.getStartMs()));
+    if (written != null) {
+      output.write(written.getMediaBytes());
+    }
   }
 
   private static void checkSameTrack(Track expected, Track actual) {

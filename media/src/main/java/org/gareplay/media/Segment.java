@@ -5,6 +5,7 @@ import static org.gareplay.media.Silence.AAC_FRAME_TICKS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,19 @@ public final class Segment {
   /** Upper limit on a segment's duration. */
   public static final int MAX_DURATION_MS = 4000;
 
+  /** A player that starts this far into a segment from {@link #trimStart} shows its in point. */
+  public static final int PREROLL_MS = 5;
+
   /** Players stall on one long frame, so a key frame is repeated at this interval. */
   private static final int STILL_FRAME_MS = 200;
 
   /** Skip frames are small, so they are as frequent as a source's frames. */
   private static final int SKIP_FRAME_MS = 40;
+
+  /**
+   * In a file, Chromium gives preroll frames their nominal duration, so a page seeks far past it.
+   */
+  private static final int THUMBNAIL_MS = 2000;
 
   private static final String AAC_LC_CODEC = "mp4a.40.2";
 
@@ -111,12 +120,60 @@ public final class Segment {
         repeatLastPicture(getEndTime(), duration), continueWithSilence(duration));
   }
 
-  /** Builds a one-frame MP4 file of the key frame at time 0, which a browser shows as a picture. */
+  /**
+   * Builds an MP4 file that holds one picture for 2 s: the key frame, or a trimmed segment's in
+   * point after its preroll.
+   */
   public byte[] createThumbnail() {
-    long duration = init.video.convertToTicks(STILL_FRAME_MS);
+    long duration = init.video.convertToTicks(THUMBNAIL_MS);
+    List<Sample> frames =
+        startsWithKeyFrame()
+            ? selectSamples(
+                samples.video(),
+                Long.MIN_VALUE,
+                getStartTime() + init.video.convertToTicks(PREROLL_MS))
+            : Collections.emptyList();
+    List<Sample> video =
+        compressPreroll(
+            frames.isEmpty() ? Collections.singletonList(keyFrame) : frames, 0, duration);
     List<Sample> audio = Silence.createSamples(0, init.convertToAudioTicks(duration));
-    return ByteArrays.concatenateBytes(
-        init.bytes, createSuccessor(repeatKeyFrame(0, duration), audio).bytes);
+    return ByteArrays.concatenateBytes(init.bytes, createSuccessor(video, audio).bytes);
+  }
+
+  /**
+   * Returns this segment from the frame that is on screen at {@code inMs}, such that it plays by
+   * itself. That frame depends on all since its key frame, so those remain as a preroll: without
+   * audio, within less than {@link #PREROLL_MS}, and after a black frame, because players show the
+   * first frame before they play or seek.
+   *
+   * @param predecessors the preceding segments from a key frame on; none if this one has its own
+   */
+  public Segment trimStart(List<Segment> predecessors, int inMs) {
+    List<Sample> preroll = new ArrayList<>();
+    predecessors.forEach(segment -> preroll.addAll(segment.samples.video()));
+    List<Sample> frames = samples.video();
+    int nextIndex = 1;
+    while (nextIndex < frames.size()
+        && init.video.convertToMs(frames.get(nextIndex).decodeTime() - getStartTime()) <= inMs) {
+      nextIndex++;
+    }
+    preroll.addAll(frames.subList(0, nextIndex));
+    int keyIndex = preroll.size() - 1;
+    while (!preroll.get(keyIndex).isKeyFrame()) {
+      keyIndex--;
+    }
+    preroll.subList(0, keyIndex).clear();
+    if (preroll.size() > 1) {
+      preroll.add(
+          0, new Sample(BlackFrame.encodeFrame(init.sequence), 0, 0, Sample.INDEPENDENT_FLAGS));
+    }
+    Sample first = frames.get(nextIndex - 1);
+    List<Sample> video = compressPreroll(preroll, first.decodeTime(), first.duration());
+    video.addAll(frames.subList(nextIndex, frames.size()));
+    return createSuccessor(
+        video,
+        selectSamples(
+            samples.audio(), init.convertToAudioTicks(first.decodeTime()), Long.MAX_VALUE));
   }
 
   /**
@@ -252,6 +309,20 @@ public final class Segment {
   private List<Sample> continueWithSilence(long videoDuration) {
     return Silence.createSamples(
         getAudioEndTime(), init.convertToAudioTicks(getEndTime() + videoDuration));
+  }
+
+  /**
+   * Gives each of {@code frames} at most one tick, and the last one the rest of {@code duration}.
+   */
+  private List<Sample> compressPreroll(List<Sample> frames, long startTime, long duration) {
+    long maxElapsed = Math.min(duration, init.video.convertToTicks(PREROLL_MS)) / 2;
+    List<Sample> video = new ArrayList<>();
+    for (int index = 0; index < frames.size(); index++) {
+      long elapsed = Math.min(index, maxElapsed);
+      long end = index == frames.size() - 1 ? duration : Math.min(index + 1, maxElapsed);
+      video.add(frames.get(index).withTiming(startTime + elapsed, (int) (end - elapsed)));
+    }
+    return video;
   }
 
   private List<Sample> repeatKeyFrame(long startTime, long duration) {

@@ -8,7 +8,7 @@ import static org.gareplay.media.ByteArrays.concatenateBytes;
  */
 final class SkipFrames {
   /** The encoder uses only id 0. */
-  private static final int PICTURE_PARAMETERS_ID = 1;
+  static final int PICTURE_PARAMETERS_ID = 1;
 
   private static final int P_SLICE_TYPE = 5;
 
@@ -39,10 +39,10 @@ final class SkipFrames {
             .writeCode(0) // slice_qp_delta
             .writeCode(sequence.macroblockCount) // mb_skip_run
             .finishUnit();
-    return concatenateBytes(encodePictureParameters(), slice);
+    return concatenateBytes(encodePictureParameters(sequence), slice);
   }
 
-  private byte[] encodePictureParameters() {
+  static byte[] encodePictureParameters(SequenceParameters sequence) {
     return new BitWriter(NalUnits.REFERENCE_BITS | NalUnits.PICTURE_PARAMETERS)
         .writeCode(PICTURE_PARAMETERS_ID)
         .writeCode(sequence.id)

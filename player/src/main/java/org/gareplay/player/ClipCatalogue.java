@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * clips are left out until it is resumed or removed. Thread-safe.
  */
 final class ClipCatalogue {
-  private static final int THUMBNAIL_COUNT = 64;
   private static final Comparator<ClipEntry> NEWEST_FIRST =
       Comparator.comparingInt(ClipEntry::ordinal).reversed().thenComparing(ClipEntry::name);
 
@@ -37,8 +36,7 @@ final class ClipCatalogue {
   private final Map<String, ClipEntry> entriesByName = new HashMap<>();
   private final Map<ClipEntry.Rank, Set<ClipEntry>> entriesByRank =
       new EnumMap<>(ClipEntry.Rank.class);
-  private final Map<SegmentId, byte[]> liveThumbnails = new LruMap<>(THUMBNAIL_COUNT);
-  private final Map<SegmentId, byte[]> clipThumbnails = new LruMap<>(THUMBNAIL_COUNT);
+  private final ClipThumbnails thumbnails = new ClipThumbnails();
   private Directory directory = Directory.EMPTY;
   private long matchId;
   private long version;
@@ -73,7 +71,7 @@ final class ClipCatalogue {
     entriesByName.put(entry.name(), entry);
     entriesByRank.computeIfAbsent(entry.rank(), rank -> new TreeSet<>(NEWEST_FIRST)).add(entry);
     if (!entry.withdrawn()) {
-      clipThumbnails.computeIfAbsent(entry.firstSegment(), liveThumbnails::get);
+      thumbnails.retainLiveKeyFrame(entry);
     }
     version++;
     notifyAll();
@@ -88,11 +86,11 @@ final class ClipCatalogue {
 
   /** Keeps the key frame of a live segment, which a later clip may start with. */
   synchronized void addLiveThumbnail(SegmentId id, Segment segment) {
-    liveThumbnails.put(id, segment.createThumbnail());
+    thumbnails.addLiveKeyFrame(id, segment);
   }
 
   synchronized void addClipThumbnail(ClipEntry clip, Segment segment) {
-    clipThumbnails.put(clip.firstSegment(), segment.createThumbnail());
+    thumbnails.addThumbnail(clip, segment);
     version++;
   }
 
@@ -119,7 +117,7 @@ final class ClipCatalogue {
 
   synchronized byte @Nullable [] findThumbnail(String name) {
     ClipEntry clip = findClip(name);
-    return clip == null ? null : clipThumbnails.get(clip.firstSegment());
+    return clip == null ? null : thumbnails.findThumbnail(clip);
   }
 
   synchronized Availability getClipAvailability(String name) {
@@ -152,8 +150,7 @@ final class ClipCatalogue {
       matchId = newMatchId;
       entriesByName.clear();
       entriesByRank.clear();
-      liveThumbnails.clear();
-      clipThumbnails.clear();
+      thumbnails.removeAllThumbnails();
     }
   }
 }

@@ -30,6 +30,10 @@ final class ClipDownloads {
   private static final class Download {
     final ClipEntry clip;
     final Playlist playlist;
+
+    /** The segments before the one with the in point; null once that has arrived. */
+    @Nullable List<Segment> preroll = new ArrayList<>();
+
     int deliveredCount;
     int deliveredMs;
     long requestedAtNs;
@@ -41,7 +45,7 @@ final class ClipDownloads {
 
     Download(ClipEntry clip) {
       this.clip = clip;
-      playlist = Playlist.createReplay(clip.inMs());
+      playlist = Playlist.createReplay(convertToPlaylistMs(clip, clip.inMs()));
     }
 
     boolean isComplete() {
@@ -51,6 +55,7 @@ final class ClipDownloads {
     boolean hasRangeOf(ClipEntry other) {
       return clip.streamId() == other.streamId()
           && clip.runs().equals(other.runs())
+          && clip.inMs() == other.inMs()
           && clip.outMs() == other.outMs();
     }
   }
@@ -69,6 +74,11 @@ final class ClipDownloads {
     this.client = client;
     this.catalogue = catalogue;
     this.clockNs = clockNs;
+  }
+
+  /** Returns where a player starts to show {@code startMs} of the segments of {@code clip}. */
+  static int convertToPlaylistMs(ClipEntry clip, int startMs) {
+    return Math.max(clip.inMs() == 0 ? 0 : Segment.PREROLL_MS, startMs - clip.inMs());
   }
 
   /** Returns a playable clip. The phone lists only the newest, and looks up others on request. */
@@ -167,15 +177,12 @@ final class ClipDownloads {
     download.deliveredCount++;
     try {
       Segment segment = Segment.parse(bytes, download.previous);
-      if (download.deliveredCount == 1) {
-        catalogue.addClipThumbnail(download.clip, segment);
-      }
       download.previous = segment;
-      Segment beforeOutPoint = segment.slice(0, download.clip.outMs() - download.deliveredMs);
+      Segment trimmed = trimSegment(download, segment);
       download.deliveredMs += segment.getDurationMs();
-      if (beforeOutPoint != null) {
+      if (trimmed != null) {
         download.playlist.addPart(
-            beforeOutPoint,
+            trimmed,
             new Part.Delivery(
                 "", clip.getSegment(index), Outcome.FULL, false, 0, System.nanoTime()));
       }
@@ -189,6 +196,25 @@ final class ClipDownloads {
         client.cancelClip(clip.name());
       }
     }
+  }
+
+  /** Returns what lies between the clip's in and out points of its next segment, if anything. */
+  private @Nullable Segment trimSegment(Download download, Segment segment) {
+    Segment trimmed = segment.slice(0, download.clip.outMs() - download.deliveredMs);
+    if (trimmed == null || download.preroll == null) {
+      return trimmed;
+    }
+    int inMs = download.clip.inMs() - download.deliveredMs;
+    if (inMs >= segment.getDurationMs()) {
+      download.preroll.add(segment);
+      return null;
+    }
+    if (download.clip.inMs() > 0) {
+      trimmed = trimmed.trimStart(download.preroll, inMs);
+    }
+    download.preroll = null;
+    catalogue.addClipThumbnail(download.clip, trimmed);
+    return trimmed;
   }
 
   /** Requests that block on the playlist then get 404. */

@@ -116,7 +116,7 @@ final class FanApi {
         .put("name", clip.name())
         .put("title", clip.title())
         .put("rank", formatConstant(clip.rank()))
-        .put("in_ms", clip.inMs())
+        .put("in_ms", ClipDownloads.convertToPlaylistMs(clip, clip.inMs()))
         .put("duration_ms", clip.outMs() - clip.inMs())
         .put("has_thumbnail", catalogue.findThumbnail(clip.name()) != null);
   }

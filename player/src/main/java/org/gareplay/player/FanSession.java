@@ -172,8 +172,15 @@ final class FanSession implements PhoneListener {
   }
 
   @Override
-  public void onCatalogueChanged(ClipEntry clip) {
+  public synchronized void onCatalogueChanged(ClipEntry clip) {
     catalogue.applyEntry(clip);
+    Segment start =
+        clip.inMs() > 0 && clip.equals(catalogue.findClip(clip.name()))
+            ? live.findInPoint(clip)
+            : null;
+    if (start != null) {
+      catalogue.addClipThumbnail(clip, start);
+    }
     downloads.closeUnusedClips();
   }
 

@@ -1,9 +1,12 @@
 package org.gareplay.player;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,28 @@ final class LiveOutput {
     previous =
         new Previous(stream, number, outcome, segment, startDateMs + segment.getDurationMs());
     return segment;
+  }
+
+  /** Returns a segment that starts at the in point of {@code clip}, if that has just played. */
+  @Nullable Segment findInPoint(ClipEntry clip) {
+    PlaylistSnapshot snapshot = playlist.getSnapshot();
+    List<Segment> preroll = new ArrayList<>();
+    int inMs = clip.inMs();
+    for (int index = 0; index < clip.getSegmentCount(); index++) {
+      SegmentId id = clip.getSegment(index);
+      Part part = snapshot.findLastPart(other -> other.delivery().source().equals(id));
+      if (part == null
+          || !part.delivery().outcome().isWhole()
+          || (index == 0 && !part.media().startsWithKeyFrame())) {
+        return null;
+      }
+      if (inMs < part.media().getDurationMs()) {
+        return part.media().trimStart(preroll, inMs);
+      }
+      preroll.add(part.media());
+      inMs -= part.media().getDurationMs();
+    }
+    return null;
   }
 
   /** Drops the video of {@code stream}. */

@@ -108,9 +108,11 @@ final class MediaRoutes {
     ObjectNode status = describeStatus(catalogue.getClipAvailability(exchange.getPathText()));
     ClipEntry clip = catalogue.findClip(exchange.getPathText());
     if (clip != null) {
+      int startMs = InstantReplay.findStartMs(clip, exchange.getQueryNumber("last", -1));
       status
-          .put("in_ms", InstantReplay.findStartMs(clip, exchange.getQueryNumber("last", -1)))
-          .put("out_ms", clip.outMs())
+          .put("title", clip.title())
+          .put("in_ms", ClipDownloads.convertToPlaylistMs(clip, startMs))
+          .put("out_ms", clip.outMs() - clip.inMs())
           .put("last_segment", clip.getSegment(clip.getSegmentCount() - 1).number());
     }
     exchange.sendJson(status);

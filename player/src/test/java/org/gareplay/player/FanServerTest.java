@@ -288,7 +288,12 @@ class FanServerTest {
     client.deliverClipSegment(clip, 1, segments.get(1));
     assertThat(fetchText("/clips/goal/index.m3u8").body())
         .containsSubsequence(
-            "TIME-OFFSET=0.600,PRECISE=YES", "#EXTINF:2.000", "#EXTINF:1.400", "ENDLIST");
+            "TIME-OFFSET=0.005,PRECISE=YES", "#EXTINF:1.400", "#EXTINF:1.400", "ENDLIST");
+    List<String> expectedFrames =
+        new ArrayList<>(hashSourceFrames(segments.get(0)).subList(18, 60));
+    expectedFrames.addAll(hashSourceFrames(segments.get(1)).subList(0, 42));
+    assertThat(hashFrames("-i " + getUrl("/clips/goal/index.m3u8") + " -vf fps=30"))
+        .isEqualTo(expectedFrames);
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.microsoft.playwright.assertions.LocatorAssertions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.ClipEntry.Rank;
@@ -22,6 +23,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplayPageTest extends PageFixture {
   private static final String PLAYED_DECISECONDS =
       "[video.played.start(0), video.played.end(0)].map((timeS) => Math.round(10 * timeS))";
+
+  /** Collects the colours of the frames that any video element presents, by element. */
+  private static final String RECORD_COLOURS =
+      """
+      () => {
+        window.colours = { player: new Set(), thumbnail: new Set() };
+        const canvas = new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true });
+        window.readColour = (video) => {
+          canvas.drawImage(video, 0, 0, 1, 1);
+          const [red, green] = canvas.getImageData(0, 0, 1, 1).data;
+          return red > 40 ? 'red' : green > 40 ? 'green' : 'black';
+        };
+        const recordFrames = (video) => video.requestVideoFrameCallback(() => {
+          colours[video.id ? 'player' : 'thumbnail'].add(readColour(video));
+          recordFrames(video);
+        });
+        document.addEventListener('loadstart', ({ target }) => recordFrames(target), true);
+      }
+      """;
 
   private static List<LayerChunk> segments;
   private static List<LayerChunk> smallSegments;
@@ -130,16 +150,16 @@ class ReplayPageTest extends PageFixture {
     playClip(clip, segments);
     waitForVideo("video.ended");
     assertThat(page.locator("#watch-again")).isInViewport();
-    assertEquals(List.of(14, 26), evaluateOnVideo(PLAYED_DECISECONDS));
+    assertEquals(List.of(0, 12), evaluateOnVideo(PLAYED_DECISECONDS));
 
     page.click("#slow-motion");
-    waitForVideo("!video.paused && video.playbackRate === 0.25 && video.currentTime < 2.5");
+    waitForVideo("!video.paused && video.playbackRate === 0.25 && video.currentTime < 1.1");
     page.click("#slow-motion");
     waitForVideo("video.ended");
     evaluateOnVideo("video.addEventListener('playing', () => (window.replayed = true))");
     page.click("#watch-again");
     waitForVideo("window.replayed === true && video.ended");
-    assertEquals(List.of(14, 26), evaluateOnVideo(PLAYED_DECISECONDS));
+    assertEquals(List.of(0, 12), evaluateOnVideo(PLAYED_DECISECONDS));
   }
 
   @Test
@@ -231,6 +251,45 @@ class ReplayPageTest extends PageFixture {
     assertThat(page.locator("#toast")).hasText("Saved to Replays");
     assertThatList(cuts).containsExactly("main 7");
     assertThatList(client.requestedClips).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, false", "200, false", "200, true"})
+  void presentsNoFrameOutsideInAndOutPoints(int segmentMs, boolean watchedLive) throws Exception {
+    List<LayerChunk> source =
+        TestMedia.encodeSource(
+            directory,
+            "color=red:s=320x180:r=30,drawbox=c=green:t=fill:enable='between(n,57,122)'",
+            320,
+            3,
+            segmentMs);
+    if (watchedLive) {
+      client.selectSegmentDuration(segmentMs);
+      client.playSegments(source, 0, source.size());
+      selectGoalCamera();
+    }
+    page.evaluate(RECORD_COLOURS);
+    ClipEntry clip = client.publishTrimmedClip(segmentMs, source.size(), 1900, 4100);
+    BooleanSupplier hasThumbnail =
+        () ->
+            (boolean)
+                page.evaluate(
+                    "[...document.querySelectorAll('.thumbnail video')].map(readColour).includes('green')");
+    if (watchedLive) {
+      page.waitForCondition(hasThumbnail);
+    }
+    playClip(clip, source);
+    waitForVideo("video.ended");
+    assertEquals(22, evaluateOnVideo("Math.round(10 * video.duration)"));
+    evaluateOnVideo("video.play()");
+    waitForVideo("video.ended");
+    evaluateOnVideo("video.currentTime = 0");
+    waitForVideo("!video.seeking && readColour(video) === 'green'");
+    page.waitForCondition(hasThumbnail);
+    assertEquals(
+        List.of(true, false, false),
+        page.evaluate(
+            "[colours.player.has('green'), colours.player.has('red'), colours.thumbnail.has('red')]"));
   }
 
   @ParameterizedTest

@@ -134,6 +134,25 @@ final class ScriptedClient implements GaReplayClient {
             ordinals.computeIfAbsent(name, key -> sequence)));
   }
 
+  /** Lists the first {@code segmentCount} segments of the main camera as the clip "goal". */
+  ClipEntry publishTrimmedClip(int clipSegmentMs, int segmentCount, int inMs, int outMs) {
+    return publishClip(
+        new ClipEntry(
+            MATCH_ID,
+            1,
+            "goal",
+            "Goal",
+            false,
+            clipSegmentMs * segmentCount,
+            new StreamFormat(clipSegmentMs, 2000, List.of(300)),
+            MAIN_STREAM_ID,
+            List.of(new ClipEntry.Run(0, segmentCount)),
+            inMs,
+            outMs,
+            ClipEntry.Rank.OFFICIAL,
+            1));
+  }
+
   private ClipEntry publishClip(ClipEntry clip) {
     listener.onCatalogueChanged(clip);
     return clip;

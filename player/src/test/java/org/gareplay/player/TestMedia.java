@@ -21,10 +21,17 @@ final class TestMedia {
    */
   static List<LayerChunk> encodeSegments(Path directory, int width, int gopCount, int segmentMs)
       throws IOException, InterruptedException {
+    return encodeSource(directory, "testsrc2=s=320x180:r=30", width, gopCount, segmentMs);
+  }
+
+  /** Encodes the video of ffmpeg's filter graph {@code source}. */
+  static List<LayerChunk> encodeSource(
+      Path directory, String source, int width, int gopCount, int segmentMs)
+      throws IOException, InterruptedException {
     String name = "source-" + width + ".mp4";
     runFfmpeg(
         directory,
-        "-y -f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine -t " + 2 * gopCount + " " + name);
+        "-y -f lavfi -i " + source + " -f lavfi -i sine -t " + 2 * gopCount + " " + name);
     StreamFormat stream = new StreamFormat(segmentMs, 2000, List.of(300));
     return Transcoder.transcodeFile(
             directory.resolve(name),

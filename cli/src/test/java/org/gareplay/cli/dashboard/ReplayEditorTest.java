@@ -33,11 +33,11 @@ class ReplayEditorTest extends DashboardFixture {
     openEditor(75);
     assertThat(page.locator("#window-range")).hasText("0:15.00 to 1:15.00");
     assertThat(page.locator("#in-time")).hasText("1:05.00");
-    page.getByLabel("Out point", new Page.GetByLabelOptions().setExact(true)).fill("34400");
+    page.getByLabel("Out point", new Page.GetByLabelOptions().setExact(true)).fill("34280");
     page.getByLabel("In point", new Page.GetByLabelOptions().setExact(true)).fill("32520");
     page.getByLabel("In point 0.2 s later").click();
     assertThat(page.locator("#in-time")).hasText("0:32.72");
-    assertThat(page.locator("#selection-length")).hasText("1.68 s");
+    assertThat(page.locator("#selection-length")).hasText("1.56 s");
     Locator video = page.locator("#editor video");
     Object firstFrame = readFrame(video);
 
@@ -46,7 +46,7 @@ class ReplayEditorTest extends DashboardFixture {
     assertThat(page.locator("#toggle-playback")).hasText("Play");
     assertThat(readFrame(video)).isNotEqualTo(firstFrame);
     page.keyboard().press("o");
-    assertThat(page.locator("#out-time")).hasText("0:34.40");
+    assertThat(page.locator("#out-time")).hasText("0:34.28");
 
     page.fill("#replay-title", "Goal <1:0>");
     page.check("#pin-replay");
@@ -57,12 +57,17 @@ class ReplayEditorTest extends DashboardFixture {
     assertThat(page.locator("#published-clips b")).hasText("Goal <1:0>");
     assertThat(page.locator("#published-clips small")).containsText("pinned");
     JsonNode clip = requestApi("GET", "clips").path("clips").get(0);
-    assertThat(clip.path("duration_ms").asInt()).isEqualTo(1680);
+    assertThat(clip.path("duration_ms").asInt()).isEqualTo(1560);
 
     Locator preview = page.locator("#preview video");
     preview.evaluate("video => video.autoplay = false");
     page.getByLabel("Preview").click();
     assertThat(readFrame(preview)).as("first frame of the replay").isEqualTo(firstFrame);
+    assertThat(((Number) preview.evaluate("video => 1000 * video.duration")).intValue())
+        .isCloseTo(clip.path("out_ms").asInt(), within(40));
+    preview.evaluate(
+        "video => new Promise((resolve) => { video.onseeked = () => resolve(); video.currentTime = 0; })");
+    assertThat(readFrame(preview)).as("frame after a restart").isEqualTo(firstFrame);
   }
 
   @Test

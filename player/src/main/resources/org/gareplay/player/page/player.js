@@ -62,7 +62,9 @@ export class Player {
       signal.throwIfAborted();
       this.#replay = replay;
       if (replay.in_ms > 0) {
-        video.addEventListener('loadedmetadata', () => (video.currentTime = replay.in_ms / 1000), { signal });
+        // The native controls restart at time 0.
+        const skipToInPoint = () => Math.round(1000 * video.currentTime) < replay.in_ms && (video.currentTime = replay.in_ms / 1000);
+        ['loadedmetadata', 'seeking'].forEach((type) => video.addEventListener(type, skipToInPoint, { signal }));
       }
       if (canLoadParts) {
         const loader = new PartLoader(video, signal);

@@ -4,11 +4,13 @@ const HEADINGS_BY_RANK = { pinned: 'Pinned', official: 'Official', fan: 'From fa
 /** Holds every pinned replay, and leaves the next group within a short scroll. */
 const FIRST_ROW_COUNT = 8;
 const MORE_ROW_COUNT = 20;
+/** A thumbnail's file may begin with the frames that its picture depends on. */
+const THUMBNAIL_POSITION_S = 1.5;
 
 function createThumbnail(clip, useOrigin) {
   const path = `clips/${encodeURIComponent(clip.name)}/thumbnail`;
   if (clip.has_thumbnail) {
-    const properties = { src: `/${path}.mp4`, muted: true, playsInline: true, preload: 'auto' };
+    const properties = { src: `/${path}.mp4#t=${THUMBNAIL_POSITION_S}`, muted: true, playsInline: true, preload: 'auto' };
     return Object.assign(document.createElement('video'), properties);
   }
   const properties = { loading: 'lazy', alt: '', src: `/api/origin/${path}` };

@@ -115,12 +115,14 @@ final class PreviewRoutes {
   private void sendPreview(Context context) throws IOException, InterruptedException {
     Clip clip = ClipRoutes.getVisibleClip(replica, context, context.pathParam("name"));
     if (clip.kind() != Clip.Kind.FAN_FEED) {
-      sendContent(context, clip.content());
+      sendContent(context, clip.content(), "true".equals(context.queryParam("trim_end")));
       return;
     }
     FanFeed.RecentVideo video = feeds.getRecentVideo(clip);
     Mp4Writer writer =
-        startVideo(context.header(FeedRoutes.AGE_HEADER, Long.toString(video.getAgeMs())));
+        startVideo(
+            context.header(FeedRoutes.AGE_HEADER, Long.toString(video.getAgeMs())),
+            Integer.MAX_VALUE);
     for (byte[] segment : video.segments()) {
       writer.writeSegment(segment);
     }
@@ -133,8 +135,8 @@ final class PreviewRoutes {
     sendContent(
         context,
         replica.queryMatch(
-            match ->
-                new ClipCutter(match, match.getSavedStream(name)).selectInterval(inMs, outMs)));
+            match -> new ClipCutter(match, match.getSavedStream(name)).selectInterval(inMs, outMs)),
+        /* trimEnd= */ false);
   }
 
   private static int readPosition(Context context, String name) {
@@ -142,18 +144,18 @@ final class PreviewRoutes {
         name, Objects.toString(context.queryParam(name), ""), 0, Integer.MAX_VALUE);
   }
 
-  private void sendContent(Context context, Clip.Content content)
+  private void sendContent(Context context, Clip.Content content, boolean trimEnd)
       throws IOException, InterruptedException {
     int rendition = StreamRoutes.readRendition(context);
     context.header("X-In-Ms", Integer.toString(content.inMs()));
     context.header("X-Out-Ms", Integer.toString(content.outMs()));
     downloads.readSegments(
         content.listSegments().stream().map(segment -> segment.withRendition(rendition)).toList(),
-        startVideo(context)::writeSegment);
+        startVideo(context, trimEnd ? content.outMs() : Integer.MAX_VALUE)::writeSegment);
   }
 
-  private static Mp4Writer startVideo(Context context) throws IOException {
+  private static Mp4Writer startVideo(Context context, int maxDurationMs) throws IOException {
     context.header("Cache-Control", "no-store").contentType("video/mp4");
-    return new Mp4Writer(context.res().getOutputStream());
+    return new Mp4Writer(context.res().getOutputStream(), maxDurationMs);
   }
 }

@@ -12,12 +12,13 @@ const statusLine = getElement('preview-status');
 /** Aborted when the dialog closes, so that a slow download cannot appear under another clip's buttons. */
 let controller = new AbortController();
 
-async function playClip(path, { in_ms: inMs, out_ms: outMs }, signal) {
-  const blob = await (await sendRequest('GET', `${path}/preview`)).blob();
+async function playClip(path, { in_ms: inMs }, signal) {
+  const blob = await (await sendRequest('GET', `${path}/preview?trim_end=true`)).blob();
   if (signal.aborted) return;
   statusLine.textContent = '';
-  // The file starts at a key frame; a media fragment plays only what fans see.
-  setVideoSource(video, blob, `#t=${inMs / 1000},${outMs / 1000}`);
+  // The file ends at the out point, but starts at the key frame before the in point.
+  setVideoSource(video, blob, `#t=${inMs / 1000}`);
+  video.addEventListener('seeking', () => Math.round(1000 * video.currentTime) < inMs && (video.currentTime = inMs / 1000), { signal });
 }
 
 /** Plays a camera's latest seconds again and again, which follows it with that delay. */
