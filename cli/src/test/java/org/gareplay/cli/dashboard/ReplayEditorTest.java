@@ -113,6 +113,16 @@ class ReplayEditorTest extends DashboardFixture {
     assertThat(page.locator("#published-clips b")).hasText(new String[] {"second", "renamed"});
   }
 
+  @Test
+  void loadsEachSideOfAChangeOfFormat() throws IOException {
+    publishRecording("main", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 5));
+    openEditor(12);
+    assertThat(page.locator("#window-range")).hasText("0:10.00 to 0:22.00");
+    page.click("#window-earlier");
+    assertThat(page.locator("#window-range")).hasText("0:00.00 to 0:10.00");
+    assertThat(page.locator("#publish-replay")).isEnabled();
+  }
+
   private void openEditor(int durationS) throws IOException {
     publishRecording(
         "main", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, FORMAT, 5 * durationS));

@@ -9,6 +9,9 @@ const RETRY_DELAY_MS = 500;
 const RETRY_TIMEOUT_MS = 30_000;
 /** The origin has lost the recording's decoder, and needs a new recording. */
 const STATUS_RECORDING_LOST = 412;
+
+/** The error names the cause, and any video that was not saved. */
+const STATUS_FEED_ENDED = 410;
 /** Together these fit a phone's 0.5 Mbit/s uplink. */
 const FEED_BITRATES = { videoBitsPerSecond: 400_000, audioBitsPerSecond: 32_000 };
 
@@ -98,7 +101,9 @@ async function runFeed(camera, path) {
   }
   closeCamera(camera);
   // The origin also ends an idle feed, so a failed request needs no retry.
-  await callApi('DELETE', path).catch(() => {});
+  await callApi('DELETE', path).catch((error) => {
+    if (stopping.signal.aborted && error.status === STATUS_FEED_ENDED) showNotice(`Your live video ended: ${error.message}`);
+  });
 }
 
 function closeCamera(camera) {

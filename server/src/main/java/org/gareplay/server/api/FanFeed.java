@@ -94,7 +94,7 @@ final class FanFeed {
     state = clip.state();
     long ageUs = replica.getOptions().hooks().clockUs().getAsLong() - 1000 * clip.createdAtMs();
     startNs = System.nanoTime() - 1000 * Math.max(0, ageUs);
-    camera = UploadCamera.open();
+    camera = UploadCamera.open(Clip.Feed.FORMAT);
     input = new FeedInput(camera);
     thread = new Thread(this::runFeed, name);
     thread.setDaemon(true);

@@ -1,6 +1,7 @@
 package org.gareplay.server.api;
 
-import io.javalin.http.TooManyRequestsResponse;
+import io.javalin.http.Context;
+import io.javalin.http.ServiceUnavailableResponse;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,10 +68,11 @@ final class FeedHost implements AutoCloseable {
   /**
    * Starts a transcoder for {@code clip} once {@code command} has made this replica its host.
    *
-   * @param admission runs if the replica has room, and throws to refuse the feed
+   * @param limiter counts the request if the replica has room
    */
-  void startFeed(Clip clip, Command command, Runnable admission) throws IOException {
-    FanFeed feed = admitFeed(clip, admission);
+  void startFeed(Context context, Clip clip, Command command, RateLimiter limiter)
+      throws IOException {
+    FanFeed feed = admitFeed(context, clip, limiter);
     try {
       replica.executeCommand(command);
     } catch (RuntimeException e) {
@@ -81,7 +83,8 @@ final class FeedHost implements AutoCloseable {
     activateFeed(feed);
   }
 
-  private synchronized FanFeed admitFeed(Clip clip, Runnable admission) throws IOException {
+  private synchronized FanFeed admitFeed(Context context, Clip clip, RateLimiter limiter)
+      throws IOException {
     recordings.removeIf(FanFeed::isFinished);
     if (recordings.stream()
             .map(FanFeed::getPhoneId)
@@ -89,10 +92,11 @@ final class FeedHost implements AutoCloseable {
             .distinct()
             .count()
         >= MAX_FEED_COUNT) {
-      throw new TooManyRequestsResponse(
+      context.header("Retry-After", "10");
+      throw new ServiceUnavailableResponse(
           "this replica already hosts its limit of " + MAX_FEED_COUNT + " live feeds");
     }
-    admission.run();
+    limiter.acquireToken(context);
     FanFeed feed = new FanFeed(replica, clip);
     recordings.add(feed);
     return feed;

@@ -69,16 +69,14 @@ final class FeedRoutes implements AutoCloseable {
                 options.hooks().clockUs().getAsLong() / 1000,
                 Clip.Content.NONE)
             .withFeed(new Clip.Feed(options.replicaId(), ""));
-    host.startFeed(clip, new Command.AddClip(clip), () -> startLimiter.acquireToken(context));
+    host.startFeed(context, clip, new Command.AddClip(clip), startLimiter);
     ClipRoutes.sendClip(replica, context.status(HttpStatus.CREATED), clip.name());
   }
 
   private void resumeFeed(Context context) throws IOException {
     Clip clip = getOwnClip(context);
     host.startFeed(
-        clip,
-        new Command.MoveFeed(clip.name(), options.replicaId()),
-        () -> resumeLimiter.acquireToken(context));
+        context, clip, new Command.MoveFeed(clip.name(), options.replicaId()), resumeLimiter);
     ClipRoutes.sendClip(replica, context, clip.name());
   }
 

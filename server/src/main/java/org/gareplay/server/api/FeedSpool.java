@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.server.ingest.UploadCamera;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.runtime.OriginOptions;
@@ -50,7 +49,7 @@ final class FeedSpool implements AutoCloseable {
             options.venue(),
             options.keys(),
             name,
-            UploadCamera.STREAM_FORMAT,
+            Clip.Feed.FORMAT,
             directory,
             manifest -> savedMs.addAndGet(manifest.durationMs()));
   }
@@ -73,7 +72,7 @@ final class FeedSpool implements AutoCloseable {
   }
 
   private static Path getParent(OriginOptions options) {
-    return options.dataDirectory().resolve("feeds");
+    return options.dataDirectory().resolve("gareplay-feeds");
   }
 
   void addChunk(CaptureChunk chunk, boolean endOfFeed) {

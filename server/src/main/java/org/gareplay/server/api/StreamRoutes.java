@@ -24,6 +24,7 @@ final class StreamRoutes {
       boolean ended,
       long durationMs,
       int segmentCount,
+      List<MatchState.FormatPeriod> formats,
       int segmentMs,
       int gopMs,
       List<Integer> renditionKbps) {}
@@ -91,6 +92,7 @@ final class StreamRoutes {
                     entry.ended(),
                     match.getDurationMs(entry.streamId()),
                     match.getSegmentCount(entry.streamId()),
+                    match.listFormats(entry.streamId()),
                     entry.format().segmentMs(),
                     entry.format().gopMs(),
                     entry.format().renditionKbps()))

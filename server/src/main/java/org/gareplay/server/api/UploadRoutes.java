@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.RequestTimeoutResponse;
+import io.javalin.http.ServiceUnavailableResponse;
 import io.javalin.http.TooManyRequestsResponse;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +18,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.server.ingest.EncoderFailedException;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.origin.Clip;
@@ -75,7 +78,7 @@ final class UploadRoutes {
     Requests.checkBodySize(context.req().getContentLengthLong(), UploadNormaliser.MAX_UPLOAD_BYTES);
     checkHeapSize();
     if (!operator) {
-      checkPendingCount();
+      checkPendingCount(context);
       admitFan(context);
     }
     try {
@@ -107,8 +110,9 @@ final class UploadRoutes {
     }
   }
 
-  private void checkPendingCount() {
+  private void checkPendingCount(Context context) {
     if (replica.queryMatch(match -> match.getCatalogue().getPendingCount()) >= MAX_PENDING_COUNT) {
+      context.header("Retry-After", "60");
       throw new TooManyRequestsResponse(
           MAX_PENDING_COUNT + " submissions are waiting for approval; try again later");
     }
@@ -116,12 +120,14 @@ final class UploadRoutes {
 
   private synchronized void admitFan(Context context) {
     int phoneId = ApiRouter.getPhoneId(context);
-    if (uploadingPhoneIds.size() >= MAX_CONCURRENT_FAN_UPLOAD_COUNT
-        || uploadingPhoneIds.contains(phoneId)) {
-      throw new TooManyRequestsResponse(
-          "at most 1 upload per ticket and "
-              + MAX_CONCURRENT_FAN_UPLOAD_COUNT
-              + " in all may run at a time");
+    if (uploadingPhoneIds.contains(phoneId)) {
+      context.header("Retry-After", "10");
+      throw new TooManyRequestsResponse("at most 1 upload per ticket may run at a time");
+    }
+    if (uploadingPhoneIds.size() >= MAX_CONCURRENT_FAN_UPLOAD_COUNT) {
+      context.header("Retry-After", "10");
+      throw new ServiceUnavailableResponse(
+          "at most " + MAX_CONCURRENT_FAN_UPLOAD_COUNT + " fans' uploads may run at a time");
     }
     attemptLimiter.acquireToken(context);
     limiter.acquireToken(context);
@@ -154,6 +160,8 @@ final class UploadRoutes {
         List<CaptureChunk> segments = new SegmentFiles(directory);
         UploadNormaliser.normaliseUpload(file, segments);
         storeClip(context, name, title, segments);
+      } catch (EncoderFailedException e) {
+        throw new ServiceUnavailableResponse("the encoder failed; repeat the upload");
       } finally {
         transcoder.release();
       }
@@ -198,6 +206,11 @@ final class UploadRoutes {
         SegmentFiles.checkFreeSpace(fileStore);
         output.write(buffer, 0, length);
       }
+    } catch (IOException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw new RequestTimeoutResponse("the upload's connection was idle for too long");
+      }
+      throw e;
     }
   }
 }

@@ -33,6 +33,7 @@ final class AudioAligner {
   /** More than the sound of a still picture that fills an upload. */
   private static final int MAX_PENDING_COUNT = 12_000;
 
+  private static final long MAX_THREAD_LAG_US = 1_000_000;
   private static final byte[] SILENCE = new byte[MAX_BLOCK_BYTES];
 
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
@@ -46,6 +47,7 @@ final class AudioAligner {
   private long nextTimestampUs;
   private long latestArrivalUs;
   private long longestIntervalUs;
+  private long extraTimeoutUs;
   private long writtenBytes;
   private boolean started;
 
@@ -72,6 +74,11 @@ final class AudioAligner {
   /** Extends each wait by a fragment's duration; see {@link FragmentTracker}. */
   void expectFragments(long firstFragmentUs) {
     fragments = new FragmentTracker(firstFragmentUs);
+  }
+
+  /** While pictures outrun real time, ffmpeg's audio thread can trail them by a second of video. */
+  void setSoundRecent(boolean recent) {
+    extraTimeoutUs = recent ? MAX_THREAD_LAG_US : 0;
   }
 
   /** Reports that the source's next frame took {@code durationUs} of real time to arrive. */
@@ -169,7 +176,7 @@ final class AudioAligner {
       return;
     }
     writeSilence(
-        live && endUs - getWaitStartUs() > getSilenceTimeoutUs()
+        live && endUs - getWaitStartUs() > getSilenceTimeoutUs() + extraTimeoutUs
             ? endUs + LOOKAHEAD_US
             : endUs - maxTimeoutUs - MAX_SKEW_US,
         output);

@@ -20,6 +20,8 @@ final class Decoder implements AutoCloseable {
   /** Stereo, 16 bits. */
   static final int BYTES_PER_SAMPLE = 4;
 
+  static final String UNUSABLE_AUDIO =
+      " lacks the selected audio, or has a track that ffmpeg cannot decode";
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
@@ -57,6 +59,7 @@ final class Decoder implements AutoCloseable {
   private long earliestTimestampUs = Long.MAX_VALUE;
   private volatile long decodedUs;
   private volatile boolean ended;
+  private volatile boolean exhausted;
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
@@ -97,6 +100,10 @@ final class Decoder implements AutoCloseable {
   /** Returns whether {@link #readFrame} has returned the last frame. */
   boolean hasEnded() {
     return ended;
+  }
+
+  boolean hasEndedCleanly() {
+    return exhausted && !process.hasLoggedError();
   }
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
@@ -146,6 +153,7 @@ final class Decoder implements AutoCloseable {
       ended = true;
       throw e;
     }
+    exhausted = true;
     ended = true;
     process.checkExit(input);
     return null;
@@ -205,6 +213,8 @@ final class Decoder implements AutoCloseable {
       }
     } else if (event instanceof DecoderLog.WrongPassphrase && !input.listening()) {
       throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
+    } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
+      throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
     } else if (event instanceof DecoderLog.Forgery) {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
@@ -274,8 +284,8 @@ final class Decoder implements AutoCloseable {
         "yadif=deint=interlaced",
         log.getVideoFilters(),
         // Equal matrices leave Y'CbCr values to the ColourConverter.
-        "scale=" + size + ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv",
+        "scale=" + size + ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:eval=frame",
         "format=yuv420p",
-        "pad=" + format.width() + ":" + format.height() + ":-1:-1");
+        "pad=" + format.width() + ":" + format.height() + ":-1:-1:eval=frame");
   }
 }

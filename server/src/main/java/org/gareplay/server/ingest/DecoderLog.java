@@ -46,6 +46,12 @@ final class DecoderLog {
 
   private static final String PROGRAM_CHANGE = "detected PMT change (";
 
+  private static final Pattern UNUSABLE_AUDIO =
+      Pattern.compile(
+          FfmpegProcess.LOG_CONTEXT
+              + "\\[(error|fatal)] (Decoder .{0,60}not found|Decoding requested, but no decoder"
+              + "|(Stream map|Failed to set value) '0:a|input channel \\S+ not available)");
+
   /** libsrt writes to standard error itself. */
   private static final Pattern SRT_REJECTION =
       Pattern.compile("REJECT.{0,40}(Incorrect passphrase|Password required)");
@@ -55,6 +61,9 @@ final class DecoderLog {
 
   /** The input is open. */
   record Opened(SourceDescription source) implements Event {}
+
+  /** The selected audio track or channel is absent, or a track has no decoder. */
+  record UnusableAudio() implements Event {}
 
   /** A decoder has refused a packet. */
   record DecodingError(boolean audio) implements Event {}
@@ -111,6 +120,9 @@ final class DecoderLog {
   }
 
   void parseLine(String line) {
+    if (UNUSABLE_AUDIO.matcher(line).lookingAt()) {
+      listener.accept(new UnusableAudio());
+    }
     if (!opened) {
       parseDescription(line);
       return;

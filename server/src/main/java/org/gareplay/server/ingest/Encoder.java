@@ -37,6 +37,7 @@ final class Encoder implements FrameSource, AutoCloseable {
   private final DataInputStream output;
   private final Channel<byte[]> frames;
   private boolean headerRead;
+  private boolean worked;
   private @Nullable String failure;
 
   private Encoder(List<String> trackArguments, int queueLength) throws IOException {
@@ -113,6 +114,7 @@ final class Encoder implements FrameSource, AutoCloseable {
   @Override
   public byte @Nullable [] readFrame() throws IOException {
     byte[] frame = frames.takeItem();
+    worked |= frame != null;
     if (frame == null) {
       failure = process.awaitFailure();
     }
@@ -120,9 +122,11 @@ final class Encoder implements FrameSource, AutoCloseable {
   }
 
   /** Throws if {@link #readFrame} has returned null because the process failed. */
-  void checkFailure() throws FfmpegMissingException {
+  void checkFailure() throws IOException {
     if (failure != null) {
-      throw new FfmpegMissingException("ffmpeg cannot encode (" + failure + ")");
+      throw worked
+          ? new EncoderFailedException(failure)
+          : new FfmpegMissingException("ffmpeg cannot encode (" + failure + ")");
     }
   }
 

@@ -19,7 +19,7 @@ public final class FfmpegCamera implements Camera {
   /** When a recording is opened again. */
   private enum Repetition {
     NEVER,
-    /** ffmpeg cannot loop a format without an index, such as raw H.264. */
+    /** ffmpeg cannot loop a format without an index, such as MPEG-TS. */
     AFTER_END,
     AFTER_END_OR_FAILURE
   }
@@ -47,11 +47,6 @@ public final class FfmpegCamera implements Camera {
   private static final List<String> LONG_PROBE_OPTIONS =
       List.of("-analyzeduration", "10M", "-probesize", "50M");
 
-  /** The selected audio track or channel is absent, or has no decoder. */
-  private static final Pattern UNUSABLE_AUDIO =
-      Pattern.compile(
-          "Decoder .*not found|no decoder found|Stream map '(0:a|')|Error while processing the decoded data|Error reinitializing filters");
-
   /** Longer fragments are buffered like segments, so that their pauses start no backup. */
   private static final long MAX_UNBUFFERED_FRAGMENT_US = 1_200_000;
 
@@ -68,7 +63,10 @@ public final class FfmpegCamera implements Camera {
   private int lateTrackCount;
   private boolean muted;
   private volatile boolean knownLive;
-  private boolean closed;
+  private volatile boolean closed;
+
+  /** Tells a recording without a duration from a live stream; null until its first end. */
+  private volatile @Nullable Boolean sizeKnown;
 
   private FfmpegCamera(
       Input input, @Nullable InputUrl rtmpUrl, VideoFormat format, Repetition repetition)
@@ -161,7 +159,7 @@ public final class FfmpegCamera implements Camera {
           continue;
         }
         problem = input.name() + " has ended";
-      } catch (InvalidVideoException e) {
+      } catch (InvalidVideoException | EncoderFailedException e) {
         problem = String.valueOf(e.getMessage());
         everOpened |= pipeline.getDecoder().isOpened();
         if (repetition != Repetition.AFTER_END_OR_FAILURE
@@ -205,7 +203,7 @@ public final class FfmpegCamera implements Camera {
   private Input adaptInput(String problem) {
     boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
-    if (UNUSABLE_AUDIO.matcher(problem).find() && !muted) {
+    if (problem.endsWith(Decoder.UNUSABLE_AUDIO) && !muted) {
       return input.withAudio(null, AudioChannels.FIRST_PAIR);
     }
     return lateTrackCount > 1 ? input.withOptions(LONG_PROBE_OPTIONS) : input;
@@ -221,7 +219,17 @@ public final class FfmpegCamera implements Camera {
   }
 
   private boolean isFinite() {
-    return input.stallTimeout() == null || (!knownLive && pipeline.getDecoder().isFinite());
+    Decoder decoder = pipeline.getDecoder();
+    if (input.stallTimeout() == null || (!knownLive && decoder.isFinite())) {
+      return true;
+    }
+    if (sizeKnown == null
+        && decoder.hasEndedCleanly()
+        && input.url().startsWith("http")
+        && !decoder.getSource().isSegmented()) {
+      sizeKnown = !closed && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT);
+    }
+    return Boolean.TRUE.equals(sizeKnown);
   }
 
   /** Returns false if the camera has been closed. */
@@ -235,7 +243,8 @@ public final class FfmpegCamera implements Camera {
       pipeline = startPipeline(connection);
     }
     openedNs = System.nanoTime();
-    pacer = new Pacer();
+    // A source that is ahead of real time gains no further lead by reconnecting.
+    pacer = pacer.isAhead() ? pacer : new Pacer();
     return true;
   }
 

@@ -31,9 +31,12 @@ record Input(
   /** Selects the first audio track, if there is one. */
   static final String ANY_AUDIO = "0:a:0?";
 
-  /** A short probe, and no frame threads, each of which would delay the decoder by a frame. */
+  /**
+   * A short probe, and no frame threads, each of which would delay the decoder by a frame. All
+   * tracks wait while ffmpeg guesses the codec of a private data track.
+   */
   static final List<String> LOW_DELAY_OPTIONS =
-      List.of("-analyzeduration", "200000", "-thread_type", "slice");
+      List.of("-analyzeduration", "200000", "-max_probe_packets", "1", "-thread_type", "slice");
 
   /** Names a file so that ffmpeg cannot read it as an option or a URL. */
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {

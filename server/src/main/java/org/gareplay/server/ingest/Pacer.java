@@ -51,6 +51,10 @@ final class Pacer {
     return dueNs;
   }
 
+  boolean isAhead() {
+    return started && dueNs - System.nanoTime() > 0;
+  }
+
   static void sleepUntil(long timeNs) throws InterruptedIOException {
     try {
       TimeUnit.NANOSECONDS.sleep(timeNs - System.nanoTime());

@@ -154,7 +154,11 @@ final class Pipeline implements AutoCloseable {
     if (decoder.getSource().isContinuous()) {
       synchroniser.expectContinuousTimestamps();
     }
+    long latestSoundNs = System.nanoTime();
     for (; frame != null; frame = decoder.readFrame()) {
+      long nowNs = System.nanoTime();
+      latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
+      synchroniser.setAudioAge(hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
       handleWait(frame.waitedUs());
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
         continue;
@@ -172,12 +176,12 @@ final class Pipeline implements AutoCloseable {
     }
   }
 
+  private boolean hasAudio() {
+    return input.audioStream() != null && !decoder.getSource().audioIndexes().isEmpty();
+  }
+
   private boolean hasFragmentedAudio() {
-    SourceDescription source = decoder.getSource();
-    return input.live()
-        && source.mp4()
-        && input.audioStream() != null
-        && !source.audioIndexes().isEmpty();
+    return input.live() && decoder.getSource().mp4() && hasAudio();
   }
 
   private boolean isUntimed() {

@@ -81,6 +81,11 @@ final class Synchroniser {
     }
   }
 
+  /** Reports the real time since the latest audio, or else since the first frame. */
+  void setAudioAge(long ageUs) {
+    audio.setSoundRecent(ageUs < MIN_LIVE_AUDIO_TIMEOUT_US);
+  }
+
   /** Must precede the first picture; audio may come earlier. */
   void startOutput(int framesPerSecond, PictureSink pictures, OutputStream audioOutput) {
     output = new Output(new VideoTimeline(framesPerSecond), pictures, audioOutput);

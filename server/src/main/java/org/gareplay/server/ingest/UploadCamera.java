@@ -14,9 +14,7 @@ import org.jspecify.annotations.Nullable;
  * input is as restricted as that of {@link UploadNormaliser}.
  */
 public final class UploadCamera implements Camera {
-  public static final StreamFormat STREAM_FORMAT = new StreamFormat(2000, 2000, List.of(1000, 400));
 
-  private static final VideoFormat FORMAT = new VideoFormat(960, 540, STREAM_FORMAT);
   private static final String INPUT_NAME = "the camera feed";
 
   /** Lets a feed catch up on the pieces that arrived while ffmpeg started. */
@@ -25,20 +23,27 @@ public final class UploadCamera implements Camera {
   /** Keeps the scanner near the position that ffmpeg has reached. */
   private static final int WRITE_BYTES = 1 << 16;
 
+  private final StreamFormat format;
   private final Pipeline pipeline;
   private final OutputStream inputStream;
   private final Pacer pacer = new Pacer();
   private final FragmentScanner fragments = new FragmentScanner();
 
-  private UploadCamera(Input input) throws IOException {
-    pipeline = new Pipeline(input, FORMAT, new RepeatFilter(), fragments::hasMultipleTracks);
+  private UploadCamera(Input input, StreamFormat format) throws IOException {
+    this.format = format;
+    pipeline =
+        new Pipeline(
+            input,
+            new VideoFormat(960, 540, format),
+            new RepeatFilter(),
+            fragments::hasMultipleTracks);
     inputStream = pipeline.getDecoder().getStandardInput();
   }
 
-  public static UploadCamera open() throws IOException {
+  public static UploadCamera open(StreamFormat format) throws IOException {
     List<String> options = UploadNormaliser.restrictInput(UploadNormaliser.MAX_PIXEL_COUNT);
     Input input = Input.ofStream(INPUT_NAME, false, options, "pipe:0");
-    return new UploadCamera(input.withOptions(Input.LOW_DELAY_OPTIONS));
+    return new UploadCamera(input.withOptions(Input.LOW_DELAY_OPTIONS), format);
   }
 
   /** Appends to the input. Blocks while the input is far ahead of {@link #readChunk}. */
@@ -66,7 +71,7 @@ public final class UploadCamera implements Camera {
 
   @Override
   public StreamFormat getFormat() {
-    return STREAM_FORMAT;
+    return format;
   }
 
   @Override

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param minDurationSeconds a lower bound that timestamp jumps do not affect; 0 if unknown
  * @param audioStream the argument of {@code -map} for the best decodable audio track, if any
  * @param surround whether that track is compressed 5.1, whose centre channel has the speech
- * @param seekable whether ffmpeg finds the first key frame again, which it misses in MPEG-TS and
- *     MPEG-PS
+ * @param seekable whether ffmpeg finds the first key frame again, which it misses in MPEG-TS,
+ *     MPEG-PS and raw video
  */
 record VideoProbe(
     int width,
@@ -39,11 +39,11 @@ record VideoProbe(
           UploadNormaliser.MAX_UPLOAD_BYTES);
 
   static VideoProbe probeInput(Input input) throws IOException {
-    JsonNode result = runProbe(input);
+    JsonNode result = runProbe(input, TIMEOUT);
     if (result.findValuesAsText("codec_type").contains("audio")
         && chooseAudio(result.path("streams")).isMissingNode()) {
       // The track may start after the default probe's 5 s.
-      result = runProbe(input.withOptions(DEEP_PROBE_OPTIONS));
+      result = runProbe(input.withOptions(DEEP_PROBE_OPTIONS), TIMEOUT);
     }
     String format = result.at("/format/format_name").asText();
     // The tty demuxer renders any text file as a video.
@@ -58,17 +58,26 @@ record VideoProbe(
     throw new InvalidVideoException(input.name() + " has no video stream");
   }
 
-  private static JsonNode runProbe(Input input) throws IOException {
+  /** Returns whether a URL has a length in bytes, which ffmpeg logs only beside a duration. */
+  static boolean hasSize(Input input, Duration timeout) {
+    try {
+      return runProbe(input, timeout).at("/format/size").asLong() > 0;
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+
+  private static JsonNode runProbe(Input input, Duration timeout) throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(
         FfmpegProcess.formatArguments(
             "-of json -show_entries stream=index,codec_type,width,height,sample_aspect_ratio"
                 + ",duration,nb_frames,r_frame_rate,sample_fmt,channels,codec_name,channel_layout"
                 + ":stream_side_data=rotation"
-                + ":stream_disposition=default,attached_pic:format=format_name"));
+                + ":stream_disposition=default,attached_pic:format=format_name,size"));
     try (FfmpegProcess process =
         new FfmpegProcess("ffprobe", arguments, !input.trusted(), line -> {}, () -> {})
-            .setTimeout(TIMEOUT)) {
+            .setTimeout(timeout)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(input);
       return JSON.readTree(output);
@@ -97,7 +106,7 @@ record VideoProbe(
         audio.isMissingNode() ? null : "0:" + audio.path("index").asInt(),
         audio.path("channel_layout").asText().startsWith("5.1")
             && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()),
-        !format.startsWith("mpeg"));
+        !format.matches("mpeg.*|h264|hevc"));
   }
 
   /** Prefers the default track. Only a track that ffmpeg can decode has a sample format. */

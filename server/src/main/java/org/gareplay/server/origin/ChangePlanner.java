@@ -29,7 +29,17 @@ final class ChangePlanner {
    */
   Change planChange(long requestId, Command command) {
     if (command instanceof Command.ClipCommand clipCommand) {
-      return storeClip(requestId, planClip(clipCommand));
+      Clip clip = planClip(clipCommand);
+      boolean needsStream =
+          command instanceof Command.ModerateClip
+              && clip.kind() == Clip.Kind.FAN_FEED
+              && clip.state() == Clip.State.PUBLISHED
+              && clip.content().streamId() == 0
+              && state.findStream(clip.name()) == null;
+      // An approval creates the stream, so that it fails if the directory has no room.
+      return needsStream
+          ? streams.addStream(requestId, clip.name(), Clip.Feed.FORMAT, clip)
+          : storeClip(requestId, clip);
     } else if (command instanceof Command.RetireFirstKey retire) {
       return state.getKeyIndex() > 0
           ? Change.NONE

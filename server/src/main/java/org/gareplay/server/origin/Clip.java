@@ -92,6 +92,9 @@ public record Clip(
    * @param endReason why it ended, in words for the fan, or empty
    */
   public record Feed(int hostId, String endReason) {
+    /** The format of every feed's stream. */
+    public static final StreamFormat FORMAT = new StreamFormat(2000, 2000, List.of(1000, 400));
+
     /** Of other clips, and of the feeds of release 81c4eb3. */
     public static final Feed NONE = new Feed(-1, "");
 

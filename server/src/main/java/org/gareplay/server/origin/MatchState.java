@@ -255,6 +255,13 @@ public final class MatchState {
         .toList();
   }
 
+  /** The part of a stream's timeline from {@code startMs} to the next change of format. */
+  public record FormatPeriod(long startMs, List<Integer> renditionKbps) {}
+
+  public List<FormatPeriod> listFormats(int streamId) {
+    return getIndex(streamId).listFormats();
+  }
+
   public boolean isSaved(SegmentId segment) {
     return getIndex(segment.streamId()).findNumber(segment.number()) >= 0
         && (segment.rendition() == 0

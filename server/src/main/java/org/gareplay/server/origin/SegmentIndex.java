@@ -2,6 +2,7 @@ package org.gareplay.server.origin;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -105,6 +106,15 @@ final class SegmentIndex {
   /** Returns the index at which the format of segment {@code index} ends, exclusive. */
   int findFormatEnd(int index) {
     return Objects.requireNonNullElse(formatsByFirstIndex.higherKey(index), count);
+  }
+
+  List<MatchState.FormatPeriod> listFormats() {
+    return formatsByFirstIndex.entrySet().stream()
+        .map(
+            entry ->
+                new MatchState.FormatPeriod(
+                    getStartMs(entry.getKey()), entry.getValue().renditionKbps()))
+        .toList();
   }
 
   StreamFormat getFormat(int index) {

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.CommandResult.Status;
@@ -118,11 +119,14 @@ final class StreamPlanner {
     if (archived != null) {
       return new Change(requestId, replaceStream(archived.withFormat(command.format())), null);
     }
+    return addStream(requestId, name, command.format(), feed);
+  }
+
+  Change addStream(long requestId, String name, StreamFormat format, @Nullable Clip feed) {
     int streamId = drawStreamId();
     String title = feed == null ? name : Names.shortenToStreamTitle(feed.title());
-    Directory.Entry entry =
-        new Directory.Entry(streamId, name, false, command.format(), title, false);
-    Clip.Content content = new Clip.Content(streamId, command.format(), List.of(), 0);
+    Directory.Entry entry = new Directory.Entry(streamId, name, false, format, title, false);
+    Clip.Content content = new Clip.Content(streamId, format, List.of(), 0);
     return new Change(
         requestId, replaceStream(entry), feed == null ? null : feed.withContent(content));
   }

@@ -281,7 +281,7 @@ paths:
       parameters:
         - name: offset
           in: query
-          description: The piece's position in the stream. With it, a repeated piece is ignored.
+          description: The piece's position in the stream. With it, a repeated piece is ignored, and one that does not fit the recording gets 412.
           schema: {type: integer, minimum: 0}
       requestBody:
         required: true
@@ -303,7 +303,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     delete:
       operationId: endFeed
-      summary: End a feed. Its state becomes ended once its last segment has played.
+      summary: End a feed once its video is saved. 503 means not yet, and a 410 names any lost video.
       security: [adminToken: [], ticketToken: []]
       responses:
         "200": {$ref: "#/components/responses/Clip"}
@@ -430,7 +430,7 @@ components:
         408 upload too slow, 409 conflict with the current state, 410 the feed has ended, 412 the
         feed must be resumed, 413 body
         too large, 422 not an acceptable video, 429 rate limit, 501 ffmpeg is not installed, 503 no
-        quorum, lagging or overloaded (without Retry-After, a change may still take effect), 507 disk full.
+        quorum, lagging or overloaded (without Retry-After, a change may still take effect), 507 disk full or heap too small.
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
@@ -490,6 +490,14 @@ components:
         segment_ms: {type: integer}
         gop_ms: {type: integer}
         rendition_kbps: {type: array, items: {type: integer}}
+        formats:
+          type: array
+          description: Where each format of the saved video starts. A cut or a preview lies within one.
+          items:
+            type: object
+            properties:
+              start_ms: {type: integer, format: int64}
+              rendition_kbps: {type: array, items: {type: integer}}
     Segment:
       type: object
       properties:

@@ -12,11 +12,16 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.origin.Command;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +135,35 @@ class FeedDurabilityTest {
     assertThat(response.body())
         .asString()
         .contains(readClip().path("end_reason").asText(), "s of its video were not saved");
+  }
+
+  @Test
+  void shouldRefuseAnApprovalIfTheDirectoryIsFull() throws Exception {
+    for (int index = 1; index < Directory.MAX_STREAM_COUNT; index++) {
+      origins
+          .servers[0]
+          .getReplica()
+          .executeCommand(new Command.ConfigureStream("camera" + index, StreamFormat.BASIC));
+    }
+    String other =
+        origins.requestJson(0, origins.issueTicket(2), "POST feeds", "").path("name").asText();
+    assertThat(
+            origins
+                .sendRequest(0, origins.adminToken, "POST clips/" + other + "/approve")
+                .statusCode())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void shouldEndAtTheSizeLimit() throws Exception {
+    byte[] freeBox =
+        ByteBuffer.allocate(4 << 20).putInt(4 << 20).put("free".getBytes(UTF_8)).array();
+    assertThat(sendPiece(0, VIDEO)).isEqualTo(200);
+    int offset = VIDEO.length;
+    for (; offset + freeBox.length <= 1 << 30; offset += freeBox.length) {
+      assertThat(sendPiece(offset, freeBox)).isEqualTo(200);
+    }
+    assertThat(List.of(sendPiece(offset, freeBox), sendPiece(offset, freeBox))).containsOnly(410);
   }
 
   private int sendPiece(int offset, byte[] piece) throws Exception {

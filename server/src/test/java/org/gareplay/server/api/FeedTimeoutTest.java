@@ -1,6 +1,7 @@
 package org.gareplay.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -18,21 +19,8 @@ class FeedTimeoutTest {
   @Timeout(120)
   void shouldNameTheApprovalTimeoutToACameraThatKeepsSending() throws Exception {
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      String name = "fan-00123456789";
-      long createdAtMs = System.currentTimeMillis() - Duration.ofMinutes(4).toMillis();
-      Clip clip =
-          new Clip(
-                  name,
-                  "North stand",
-                  Clip.Kind.FAN_FEED,
-                  Clip.State.PENDING,
-                  1,
-                  createdAtMs,
-                  Clip.Content.NONE)
-              .withFeed(new Clip.Feed(0, ""));
-      origins.servers[0].getReplica().executeCommand(new Command.AddClip(clip));
       String fan = origins.issueTicket(1);
-      origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
+      String name = startFeed(origins, fan, Duration.ofMinutes(4));
 
       HttpResponse<byte[]> response;
       do {
@@ -41,5 +29,37 @@ class FeedTimeoutTest {
       assertThat(response.statusCode()).isEqualTo(410);
       assertThat(response.body()).asString().contains("not approved within 3 minutes");
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void shouldNotTimeOutAnApprovedCameraBetweenSegments() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      String clip = "clips/" + startFeed(origins, origins.issueTicket(1), Duration.ofSeconds(167));
+      origins.requestAsOperator(0, "POST " + clip + "/approve");
+      waitUntil(
+          () -> origins.requestAsOperator(0, "GET " + clip).path("state").asText().equals("ended"));
+      assertThat(origins.requestAsOperator(0, "GET " + clip).path("end_reason").asText())
+          .contains("sent no video");
+    }
+  }
+
+  private static String startFeed(LoopbackOrigins origins, String fan, Duration age)
+      throws Exception {
+    String name = "fan-00123456789";
+    long createdAtMs = System.currentTimeMillis() - age.toMillis();
+    Clip clip =
+        new Clip(
+                name,
+                "North stand",
+                Clip.Kind.FAN_FEED,
+                Clip.State.PENDING,
+                1,
+                createdAtMs,
+                Clip.Content.NONE)
+            .withFeed(new Clip.Feed(0, ""));
+    origins.servers[0].getReplica().executeCommand(new Command.AddClip(clip));
+    origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
+    return name;
   }
 }

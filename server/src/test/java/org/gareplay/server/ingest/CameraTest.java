@@ -19,6 +19,7 @@ import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.Segment;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.server.origin.Clip;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +71,7 @@ class CameraTest {
         TestVideos.createVideo(
             directory.resolve("feed.webm"),
             "-f lavfi -i color=s=64x36:d=2.6 -f lavfi -i sine=d=2.6 -c:v libvpx -live 1");
-    try (UploadCamera camera = UploadCamera.open()) {
+    try (UploadCamera camera = UploadCamera.open(Clip.Feed.FORMAT)) {
       camera.writeInput(Files.readAllBytes(file));
       assertThat(readSegment(camera).getDurationMs()).isEqualTo(2000);
       camera.endInput();

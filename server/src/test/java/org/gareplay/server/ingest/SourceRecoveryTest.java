@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -166,6 +168,81 @@ class SourceRecoveryTest {
             "-i %s -c copy -bsf:v setts=duration=if(eq(N\\,29)\\,%s\\,DURATION)"
                 .formatted(directory.resolve("stream"), stillDuration));
     assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isBetween(13_900, 14_100);
+  }
+
+  @Test
+  void endsWithARecordingThatHasASizeButNoDuration() throws IOException {
+    byte[] file = createStream(2, "-f mpegts");
+    try (TestWebServer server = new TestWebServer(false, name -> file);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("goal.ts"), null, false), TestVideos.SMALL_FORMAT)) {
+      assertThat(readSegments(camera, 3).getDurationMs()).isEqualTo(2000);
+    }
+  }
+
+  @Test
+  void publishesDespiteAPrivateDataTrack() throws IOException {
+    try (TestSender sender =
+            new TestSender(
+                createStream(4, "-map 0 -map 1 -map 1 -c:a:1 pcm_u8 -ar:a:1 5000 -f mpegts"));
+        Camera camera = sender.openCamera()) {
+      assertThat(
+              TestVideos.describeSound(
+                  TestVideos.saveRecording(directory, readSegments(camera, 1))))
+          .isEqualTo("#.#.");
+    }
+  }
+
+  @Test
+  void followsAChangeOfAspectRatio() throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(createStream(1, "-f mpegts"));
+    stream.write(createStream(5, "-vf lut=y=255,setdar=1 -output_ts_offset 1 -f mpegts"));
+    try (TestSender sender = new TestSender(stream.toByteArray());
+        Camera camera = sender.openCamera()) {
+      readSegments(camera, 1);
+      Path square = TestVideos.saveRecording(directory, readSegments(camera, 1));
+      assertThat(TestVideos.readPixel(square, 0.1, 0.5)[0]).isLessThan(20);
+      assertThat(TestVideos.readPixel(square, 0.3, 0.5)[0]).isGreaterThan(200);
+    }
+  }
+
+  @Test
+  void reconnectsAfterItsEncoderDies() throws IOException {
+    VideoFormat format = new VideoFormat(162, 92, TestVideos.SMALL_FORMAT.stream());
+    try (TestSender sender = new TestSender(createStream(3, "-f flv"));
+        Camera camera = FfmpegCamera.open(new CameraInput(sender.getUrl(), null, false), format)) {
+      readSegments(camera, 1);
+      ProcessHandle encoder =
+          ProcessHandle.current()
+              .children()
+              .filter(child -> child.info().commandLine().orElse("").contains("-s 162x92"))
+              .findFirst()
+              .orElseThrow();
+      assertThat(encoder.destroyForcibly()).isTrue();
+      sender.endConnection();
+      assertThat(readSegments(camera, 2).segments()).hasSize(2);
+    }
+  }
+
+  /** At ffmpeg's assumed 25 frames per second, no picture of this camera would be repeated. */
+  @Test
+  void measuresTheFrameRateOfMjpeg() throws Exception {
+    String sender =
+        "-re "
+            + NumberedVideo.formatSource(50, 0)
+            + "-an -vf fps=10 -c:v mjpeg -pix_fmt yuvj420p -threads 1 -f mpjpeg -listen 1 %s";
+    String url = "tcp://127.0.0.1:" + LiveSourceTest.findFreePort();
+    FfmpegProcess process = new FfmpegProcess("ffmpeg", FfmpegProcess.formatArguments(sender, url));
+    try (process;
+        Camera camera =
+            FfmpegCamera.open(new CameraInput(url, null, false), TestVideos.SMALL_FORMAT)) {
+      List<Integer> indexes =
+          NumberedVideo.readFrameIndexes(
+              TestVideos.saveRecording(directory, readSegments(camera, 2)));
+      assertThat(Set.copyOf(indexes).size()).isLessThan(indexes.size() * 3 / 4);
+    }
   }
 
   private byte[] createStream(int seconds, String options) throws IOException {

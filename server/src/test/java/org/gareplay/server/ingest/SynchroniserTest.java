@@ -33,6 +33,7 @@ class SynchroniserTest {
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
   private boolean fragmented;
+  private long audioAgeUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
@@ -119,6 +120,16 @@ class SynchroniserTest {
   }
 
   @Test
+  void waitsForTheAudioThreadDuringABurst() throws IOException {
+    audioAgeUs = 0;
+    picturesPerAudioPacket = 30;
+    playSource();
+    for (long timeMs = 0; timeMs < 28_000; timeMs += 20) {
+      assertSoundInSync(timeMs, 15);
+    }
+  }
+
+  @Test
   void skippedPicturesTakeTheirSoundWithThem() throws IOException {
     pictureSkipped = timeUs -> timeUs >= 10 * SECOND_US && timeUs < 11 * SECOND_US;
     playSource();
@@ -147,6 +158,7 @@ class SynchroniserTest {
     if (fragmented) {
       synchroniser.expectFragments(0);
     }
+    synchroniser.setAudioAge(audioAgeUs);
     long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.gareplay.server.origin.Clip;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,7 +139,7 @@ class TransportTest {
   }
 
   private static Recording readFeed(byte[] bytes) throws Exception {
-    try (UploadCamera camera = UploadCamera.open()) {
+    try (UploadCamera camera = UploadCamera.open(Clip.Feed.FORMAT)) {
       new Thread(
               new FutureTask<>(
                   () -> {

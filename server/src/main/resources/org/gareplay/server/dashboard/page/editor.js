@@ -19,17 +19,32 @@ function setStatus(text) {
   getElement('editor-cut').disabled = getElement('publish-replay').disabled = text !== '';
 }
 
+/** Returns the parts of a stream that have one format each, as a replay must. */
+function listPeriods({ formats, duration_ms: durationMs }) {
+  return formats
+    .map((format, index) => ({
+      startMs: -roundDownToStep(-format.start_ms),
+      endMs: roundDownToStep(formats[index + 1]?.start_ms ?? durationMs),
+      renditionKbps: format.rendition_kbps,
+    }))
+    .filter(({ startMs, endMs }) => startMs < endMs);
+}
+
 async function fetchWindow(requestedEndMs, signal) {
   const stream = (await fetchJson('origin/streams')).streams.find(({ name }) => name === streamName);
   signal.throwIfAborted();
   if (!stream) throw new Error(`the camera ${streamName} has been removed`);
   getElement('editor-heading').textContent = `Replay from ${stream.title}`;
-  const endMs = roundDownToStep(Math.min(stream.duration_ms, Math.max(WINDOW_MS, requestedEndMs)));
-  const startMs = Math.max(0, endMs - WINDOW_MS);
-  if (endMs === 0) throw new Error('the camera has sent no video yet');
-  Object.assign(windowEnd, { min: Math.min(WINDOW_MS, endMs), max: stream.duration_ms, value: endMs });
+  const periods = listPeriods(stream);
+  if (periods.length === 0) throw new Error('the camera has sent no video yet');
+  const minEndMs = Math.min(periods[0].startMs + WINDOW_MS, periods[0].endMs);
+  const targetMs = roundDownToStep(Math.max(minEndMs, requestedEndMs));
+  const period = periods.findLast((candidate) => candidate.startMs < targetMs);
+  const endMs = Math.min(period.endMs, targetMs);
+  const startMs = Math.max(period.startMs, endMs - WINDOW_MS);
+  Object.assign(windowEnd, { min: minEndMs, max: stream.duration_ms, value: endMs });
   getElement('window-range').value = `${formatPosition(startMs)} to ${formatPosition(endMs)}`;
-  const rendition = Math.max(0, stream.rendition_kbps.findLastIndex((kbps) => kbps >= MIN_PREVIEW_KBPS));
+  const rendition = Math.max(0, period.renditionKbps.findLastIndex((kbps) => kbps >= MIN_PREVIEW_KBPS));
   const response = await sendRequest('GET', `origin/streams/${encodeURIComponent(streamName)}/preview?in_ms=${startMs}&out_ms=${endMs}&rendition=${rendition}`);
   const blob = await response.blob();
   signal.throwIfAborted();

@@ -1,0 +1,8 @@
+# A change of aspect ratio distorted the picture
+
+- **Found by:** The independent test of clients.
+- **Symptom:** 4:3 was stretched after 16:9.
+- **Cause:** The `scale` and `pad` filters computed their sizes once.
+- **Fix:** They do so per frame.
+- **Test:** `SourceRecoveryTest.followsAChangeOfAspectRatio`.
+- **Cost:** Not measured.

@@ -1,0 +1,9 @@
+# Fans' video reached an unconfined ffmpeg
+
+- **Found by:** The review of known limits.
+- **Symptom:** No exploit is known.
+- **Cause:** ffmpeg ran with the origin's privileges.
+- **Fix:** `Sandbox` applies Landlock before it executes the probe or the decoder. Bubblewrap was rejected, because it needs a package and user namespaces,
+  which containers usually deny. Encoders and thumbnails read only the decoder's raw frames and our own encoding.
+- **Test:** `SandboxTest`.
+- **Cost:** Each confined process starts a small JVM first; not measured. Systems without Landlock get only a warning.
