@@ -3,6 +3,8 @@ package org.gareplay.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +42,10 @@ final class PublishCommand implements Callable<Integer> {
   @Mixin private DeploymentOptions deployment;
   @Mixin private CameraOptions source;
 
-  @Option(names = "--drain", description = "Capture nothing; only send what the spool holds.")
+  @Option(
+      names = "--drain",
+      description =
+          "Capture nothing; only send what the spool holds. Title and format are ignored.")
   private boolean drainOnly;
 
   @Option(
@@ -91,14 +96,17 @@ final class PublishCommand implements Callable<Integer> {
     VenueFile venue = deployment.readVenue();
     try (Camera camera = source.openCamera();
         PublisherClient publisher =
-            PublisherClient.start(
-                venue,
-                deployment.getKeys(),
-                stream,
-                title,
-                source.getStreamFormat(),
-                spool,
-                this::printSegment)) {
+            drainOnly
+                ? PublisherClient.startDrain(
+                    venue, deployment.getKeys(), stream, spool, this::printSegment)
+                : PublisherClient.start(
+                    venue,
+                    deployment.getKeys(),
+                    stream,
+                    title,
+                    source.getStreamFormat(),
+                    spool,
+                    this::printSegment)) {
       if (camera != null) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCapture(camera), "shutdown"));
         captureSegments(camera, publisher);
@@ -111,11 +119,22 @@ final class PublishCommand implements Callable<Integer> {
                 + spool
                 + " for 'publish --drain'");
       }
+      checkNothingDiscarded(publisher);
     } finally {
       CompletableFuture.runAsync(printer::shutdown, printer).join();
       finished.countDown();
     }
     return 0;
+  }
+
+  private static void checkNothingDiscarded(PublisherClient publisher) throws IOException {
+    List<String> losses = new ArrayList<>();
+    publisher
+        .getDiscardCounts()
+        .forEach((reason, count) -> losses.add(count + " (" + reason + ")"));
+    if (!losses.isEmpty()) {
+      throw new IOException("discarded segments: " + String.join(", ", losses));
+    }
   }
 
   private void checkOptions() {

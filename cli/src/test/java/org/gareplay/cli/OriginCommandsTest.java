@@ -95,6 +95,10 @@ class OriginCommandsTest {
           .contains("must be stopped");
       assertThat(deployment.runCommand("stream", "stop", "live").output())
           .contains("\"stopped\":true");
+      Result discarded =
+          deployment.runCommand("publish", "--built-in", "--segments=2", "--spool", spool);
+      assertThat(discarded.exitCode()).isEqualTo(2);
+      assertThat(discarded.error()).contains("discarded segments: 2 (an operator stopped stream");
       assertThat(deployment.runCommand("rotate-key").output()).contains("\"key_index\":1");
       assertThat(
               deployment

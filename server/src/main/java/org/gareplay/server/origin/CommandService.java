@@ -162,11 +162,22 @@ final class CommandService {
     if (due != null && log.findSpaceProblem(false) == null) {
       proposeChange(due);
     }
-    while (committingRequestId == 0 && !requests.isEmpty()) {
-      QueuedRequest next = requests.values().iterator().next();
+    QueuedRequest next;
+    while (committingRequestId == 0 && (next = findNextRequest()) != null) {
       requests.remove(next.request.id());
       executeRequest(next.replicaId, next.request);
     }
+  }
+
+  /** A stream's removal waits until a new leader would have heard the stream's publisher. */
+  private @Nullable QueuedRequest findNextRequest() {
+    boolean publishersKnown = time.getServedUs() > IngestService.PUBLISHER_TIMEOUT_US;
+    for (QueuedRequest queued : requests.values()) {
+      if (publishersKnown || !(queued.request.command() instanceof Command.RemoveStream)) {
+        return queued;
+      }
+    }
+    return null;
   }
 
   private void executeRequest(int replicaId, CommandRequest request) {
@@ -253,7 +264,8 @@ final class CommandService {
     }
     committingRequestId = requestId;
     SegmentBuilder.Result result =
-        builder.finishSegment(nowMs, nowMs, /* live= */ false, command.last());
+        builder.finishSegment(
+            nowMs, nowMs, /* live= */ false, command.last(), /* publisherId= */ 0);
     result.replicateContents(
         log, blob -> entries.proposeChange(new Change(requestId, result.segment()), blob));
   }

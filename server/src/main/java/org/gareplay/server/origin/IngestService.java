@@ -1,17 +1,17 @@
 package org.gareplay.server.origin;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.ClientTransport.Client;
+import org.gareplay.server.origin.PublisherSession.CompleteSegment;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
@@ -24,62 +24,11 @@ import org.jspecify.annotations.Nullable;
  * enter the log in order, so the saved ones are always a prefix of the publisher's spool.
  */
 final class IngestService {
-  /** A stream's publisher may be replaced after this long without a message. */
-  private static final long PUBLISHER_TIMEOUT_US = 1_000_000;
+  /** A stream's publisher may be replaced after the leader has served this long without it. */
+  static final long PUBLISHER_TIMEOUT_US = 1_000_000;
 
-  /**
-   * No further segment starts to replicate while this much is uncommitted. Overload then delays the
-   * acknowledgements, and thereby the publishers, instead of filling the links between replicas.
-   */
-  private static final int MAX_REPLICATING_BYTES = 8 << 20;
-
-  private static final long NO_SEQUENCE = -1;
-
-  private record CompleteSegment(long token, SegmentBuilder.Result result) {}
-
-  /** The publisher of one stream, and its segments that are not saved yet. */
-  private static final class Session {
-    final String stream;
-    final long publisherId;
-    final ArrayDeque<CompleteSegment> waiting = new ArrayDeque<>();
-    final ArrayDeque<CompleteSegment> replicating = new ArrayDeque<>();
-    Client client;
-    long heardAtUs;
-    boolean onBackup;
-    long nextSequence = NO_SEQUENCE;
-    @Nullable SegmentBuilder builder;
-
-    /** An incomplete segment that is known not to be in the log, which saves searching for it. */
-    long unsavedToken;
-
-    /** The permanent refusal of the segment at which the session is stalled. */
-    OriginMessage.@Nullable Refusal rejection;
-
-    /** Whether the stream's creation or its change of format is being replicated. */
-    boolean configuring;
-
-    /** A refused title is not submitted again, so it does not hold up the video. */
-    boolean titleSubmitted;
-
-    Session(String stream, long publisherId, Client client) {
-      this.stream = stream;
-      this.publisherId = publisherId;
-      this.client = client;
-    }
-
-    @Nullable CompleteSegment getNewestSegment() {
-      return waiting.isEmpty() ? replicating.peekLast() : waiting.getLast();
-    }
-
-    boolean isCommitting(long token) {
-      return waiting.stream().anyMatch(segment -> segment.token == token)
-          || replicating.stream().anyMatch(segment -> segment.token == token);
-    }
-
-    boolean isExpired(long nowUs) {
-      return !configuring && getNewestSegment() == null && nowUs - heardAtUs > PUBLISHER_TIMEOUT_US;
-    }
-  }
+  /** An uncontested session lasts longer, because one chunk can take seconds on a slow link. */
+  private static final long SESSION_TIMEOUT_US = 60_000_000;
 
   private final OriginConfig config;
   private final ReplicaContext context;
@@ -87,11 +36,10 @@ final class IngestService {
   private final MatchState state;
   private final MatchTimeService time;
   private final ClientTransport clients;
-  private final EntryWriter entries;
+  private final CommitScheduler scheduler;
   private final FeedService feed;
   private final CommandService commands;
-  private final Map<String, Session> sessionsByStream = new TreeMap<>();
-  private int replicatingBytes;
+  private final Map<String, PublisherSession> sessionsByStream = new TreeMap<>();
 
   IngestService(
       Replica replica,
@@ -106,19 +54,24 @@ final class IngestService {
     state = replica.state();
     this.time = time;
     this.clients = clients;
-    this.entries = entries;
+    scheduler = new CommitScheduler(replica, time, entries);
     this.feed = feed;
     this.commands = commands;
   }
 
   void onLeadershipChanged() {
     sessionsByStream.clear();
-    replicatingBytes = 0;
   }
 
   boolean hasPublisher(String stream) {
-    Session session = sessionsByStream.get(stream);
-    return session != null && !session.isExpired(context.getNowUs());
+    PublisherSession session = sessionsByStream.get(stream);
+    return session != null && !isSilent(session, PUBLISHER_TIMEOUT_US);
+  }
+
+  private boolean isSilent(PublisherSession session, long timeoutUs) {
+    return !session.configuring
+        && session.getSegmentCount() == 0
+        && time.getServedUs() - session.heardAtUs > timeoutUs;
   }
 
   List<String> listStreamsOnBackup() {
@@ -130,24 +83,57 @@ final class IngestService {
 
   void onProbe(Client client, OriginMessage.Probe probe) {
     String stream = Names.checkStreamName(probe.stream());
-    sessionsByStream.values().removeIf(session -> session.isExpired(context.getNowUs()));
-    Session session =
-        sessionsByStream.computeIfAbsent(
-            stream, name -> new Session(name, probe.publisherId(), client));
-    OriginMessage.Refusal refusal;
-    if (session.publisherId != probe.publisherId()) {
-      refusal =
-          new OriginMessage.Refusal(
-              probe.oldestToken(), false, "stream \"" + stream + "\" has another publisher");
-    } else {
-      session.heardAtUs = context.getNowUs();
+    sessionsByStream.values().removeIf(session -> isSilent(session, SESSION_TIMEOUT_US));
+    PublisherSession session = sessionsByStream.get(stream);
+    if (session == null && isReserved(stream, probe.publisherId())) {
+      return;
+    }
+    if (session == null || (session.publisherId != probe.publisherId() && !hasPublisher(stream))) {
+      session = new PublisherSession(stream, probe.publisherId(), client);
+      sessionsByStream.put(stream, session);
+    }
+    if (session.publisherId == probe.publisherId()) {
+      session.heardAtUs = time.getServedUs();
       session.onBackup = probe.onBackup();
-      if (!session.isCommitting(probe.oldestToken())
-          && (repeatAcknowledgements(session, client, probe)
-              || !configureStream(session, client, probe))) {
+      answerPublisher(session, client, probe);
+    } else {
+      answerStandby(session, client, probe);
+    }
+  }
+
+  /** A new leader waits for the publisher of the last saved segment, unless that ended its feed. */
+  private boolean isReserved(String stream, long candidateId) {
+    SavedSegment latest = getIndex(stream).getLatest();
+    return time.getServedUs() <= PUBLISHER_TIMEOUT_US
+        && latest != null
+        && !latest.last()
+        && latest.publisherId() != candidateId;
+  }
+
+  private SegmentIndex getIndex(String name) {
+    Directory.Entry stream = state.getDirectory().findStream(name);
+    if (stream == null) {
+      stream = state.getStreamHistory().findFormerStream(name);
+    }
+    return stream == null ? new SegmentIndex() : state.getIndex(stream.streamId());
+  }
+
+  private void answerPublisher(PublisherSession session, Client client, OriginMessage.Probe probe) {
+    long token = probe.oldest().token();
+    OriginMessage.Refusal refusal = null;
+    if (!session.isCommitting(token)) {
+      if (repeatAcknowledgements(client, probe)) {
         return;
       }
-      refusal = admitOldestSegment(session, probe);
+      String reason = findDiscardReason(probe.stream(), probe.publisherId(), probe.oldest());
+      if (reason != null) {
+        session.rejectSegment(token, reason);
+        refusal = session.rejection;
+      } else if (configureStream(session, client, probe)) {
+        refusal = admitOldestSegment(session, probe);
+      } else {
+        return;
+      }
     }
     clients.sendMessage(
         client,
@@ -157,22 +143,35 @@ final class IngestService {
                 probe.attempt(), probe.sentSequence(), session.nextSequence));
   }
 
+  /** Reduces a second publisher's spool to the video that could still follow the saved segments. */
+  private void answerStandby(PublisherSession session, Client client, OriginMessage.Probe probe) {
+    long token = probe.oldest().token();
+    String reason = null;
+    if (!session.isCommitting(token)) {
+      if (repeatAcknowledgements(client, probe)) {
+        return;
+      }
+      reason = findDiscardReason(probe.stream(), probe.publisherId(), probe.oldest());
+    }
+    clients.sendMessage(
+        client,
+        reason != null
+            ? new OriginMessage.Refusal(token, true, reason)
+            : new OriginMessage.Refusal(
+                token, false, "stream \"" + probe.stream() + "\" has another publisher"));
+  }
+
   /** Acknowledges the publisher's oldest segment and its successors if they are saved already. */
-  private boolean repeatAcknowledgements(
-      Session session, Client client, OriginMessage.Probe probe) {
-    Directory.Entry stream = state.getDirectory().findStream(session.stream);
-    if (stream == null || probe.oldestToken() == 0 || probe.oldestToken() == session.unsavedToken) {
-      return false;
-    }
-    SegmentIndex index = state.getIndex(stream.streamId());
-    int firstIndex = index.findToken(probe.oldestToken());
+  private boolean repeatAcknowledgements(Client client, OriginMessage.Probe probe) {
+    SegmentIndex index = getIndex(probe.stream());
+    int firstIndex = findSavedIndex(index, probe.oldest());
     if (firstIndex < 0) {
-      session.unsavedToken = probe.oldestToken();
       return false;
     }
+    int streamId = Objects.requireNonNull(index.getLatest()).streamId();
     int endIndex = Math.min(index.getCount(), firstIndex + OriginMessage.MAX_WINDOW_SEGMENT_COUNT);
     for (int segmentIndex = firstIndex; segmentIndex < endIndex; segmentIndex++) {
-      SegmentId segment = new SegmentId(stream.streamId(), index.getNumber(segmentIndex));
+      SegmentId segment = new SegmentId(streamId, index.getNumber(segmentIndex));
       clients.sendMessage(
           client,
           new OriginMessage.Acknowledgement(
@@ -181,8 +180,48 @@ final class IngestService {
     return true;
   }
 
+  /** Returns -1 if the segment is not saved. The latest segment's successor needs no search. */
+  private static int findSavedIndex(SegmentIndex index, OriginMessage.Capture capture) {
+    return capture.token() == 0 || index.endsWithToken(capture.previousToken())
+        ? -1
+        : index.findToken(capture.token());
+  }
+
+  /** Returns why unsaved video must never be saved, or null if it may be. */
+  private @Nullable String findDiscardReason(
+      String stream, long publisherId, OriginMessage.Capture capture) {
+    if (capture.token() == 0) {
+      return null;
+    }
+    boolean timed = capture.endMs() != MatchClock.UNKNOWN;
+    long endMs = Math.min(capture.endMs(), time.getNowMs());
+    Directory.Entry entry = state.getDirectory().findStream(stream);
+    if ((entry != null && entry.stopped())
+        || (timed
+            && state.getStreamHistory().wasStopped(stream, endMs - capture.durationMs(), endMs))) {
+      return "an operator stopped stream \"" + stream + "\"";
+    }
+    SegmentIndex index = getIndex(stream);
+    SavedSegment latest = index.getLatest();
+    boolean superseded =
+        timed
+            && latest != null
+            && latest.publisherId() != publisherId
+            && capture.endMs() < latest.capturedAtMs()
+            && !index.endsWithToken(capture.previousToken())
+            && !isFanFeed(stream);
+    return superseded ? "another publisher saved later video of stream \"" + stream + "\"" : null;
+  }
+
+  /** The publishers of a fan's feed hold different parts of it, whatever their capture times. */
+  private boolean isFanFeed(String stream) {
+    Clip clip = state.getCatalogue().findClip(stream);
+    return clip != null && clip.kind() == Clip.Kind.FAN_FEED;
+  }
+
   /** Returns whether the stream exists as the probe describes it; if not, starts to make it so. */
-  private boolean configureStream(Session session, Client client, OriginMessage.Probe probe) {
+  private boolean configureStream(
+      PublisherSession session, Client client, OriginMessage.Probe probe) {
     Directory.Entry stream = state.getDirectory().findStream(session.stream);
     OriginMessage.Title title = probe.title();
     Command command;
@@ -204,7 +243,8 @@ final class IngestService {
             session.configuring = false;
             if (!result.isOk()) {
               clients.sendMessage(
-                  client, new OriginMessage.Refusal(probe.oldestToken(), false, result.message()));
+                  client,
+                  new OriginMessage.Refusal(probe.oldest().token(), false, result.message()));
             }
           });
     }
@@ -213,11 +253,8 @@ final class IngestService {
 
   /** Aligns the session with the publisher's oldest segment, and returns its refusal, if any. */
   private OriginMessage.@Nullable Refusal admitOldestSegment(
-      Session session, OriginMessage.Probe probe) {
-    long token = probe.oldestToken();
-    if (session.isCommitting(token)) {
-      return null;
-    }
+      PublisherSession session, OriginMessage.Probe probe) {
+    long token = probe.oldest().token();
     if (session.rejection != null && session.rejection.segmentToken() == token) {
       return session.rejection;
     }
@@ -228,47 +265,50 @@ final class IngestService {
     if (token == 0) {
       return null;
     }
-    if (state.getStream(session.stream).stopped()) {
-      rejectSegment(session, token, "an operator stopped stream \"" + session.stream + "\"");
-      return session.rejection;
-    }
     String problem = log.findSpaceProblem(true);
     return problem == null ? null : new OriginMessage.Refusal(token, false, problem);
   }
 
   void onChunk(Client client, OriginMessage.Chunk message) {
-    Session session = sessionsByStream.get(message.stream());
+    PublisherSession session = sessionsByStream.get(message.stream());
     Directory.Entry stream = state.getDirectory().findStream(message.stream());
     if (session == null || stream == null || session.publisherId != message.publisherId()) {
       return;
     }
     session.client = client;
-    session.heardAtUs = context.getNowUs();
+    session.heardAtUs = time.getServedUs();
     if (message.sequence() != session.nextSequence
         || !state.getAccess().canEncrypt(time.getNowMs())
         || stream.stopped()
         || !stream.format().equals(message.format())
-        || session.waiting.size() + session.replicating.size()
-            >= OriginMessage.MAX_WINDOW_SEGMENT_COUNT
+        || session.getSegmentCount() >= OriginMessage.MAX_WINDOW_SEGMENT_COUNT
         || log.findSpaceProblem(true) != null) {
+      return;
+    }
+    if (session.builder == null && isDuplicate(session, stream.streamId(), message)) {
+      // A delayed probe set this position. The publisher's next probe corrects it.
+      session.nextSequence = PublisherSession.NO_SEQUENCE;
+      return;
+    }
+    String reason = findDiscardReason(session.stream, session.publisherId, message.getCapture());
+    if (reason != null) {
+      session.rejectSegment(message.token(), reason);
       return;
     }
     try {
       addChunk(session, stream.streamId(), message);
       session.nextSequence++;
     } catch (IllegalArgumentException e) {
-      rejectSegment(session, message.token(), String.valueOf(e.getMessage()));
+      session.rejectSegment(message.token(), String.valueOf(e.getMessage()));
     }
   }
 
-  /** Stalls the session until the publisher has discarded the segment. */
-  private static void rejectSegment(Session session, long token, String reason) {
-    session.rejection = new OriginMessage.Refusal(token, true, reason);
-    session.nextSequence = NO_SEQUENCE;
-    session.builder = null;
+  private boolean isDuplicate(PublisherSession session, int streamId, OriginMessage.Chunk message) {
+    return session.isCommitting(message.token())
+        || findSavedIndex(state.getIndex(streamId), message.getCapture()) >= 0;
   }
 
-  private void addChunk(Session session, int streamId, OriginMessage.Chunk message) {
+  private void addChunk(PublisherSession session, int streamId, OriginMessage.Chunk message) {
     long nowMs = time.getNowMs();
     CaptureChunk chunk = message.chunk();
     SegmentBuilder builder = session.builder;
@@ -300,26 +340,31 @@ final class IngestService {
               ? builder.getSlot().getEndMs()
               : message.capturedAtMs();
       session.builder = null;
-      session.unsavedToken = 0;
       session.waiting.add(
           new CompleteSegment(
               message.token(),
               builder.finishSegment(
-                  nowMs, Math.min(nowMs, capturedAtMs), /* live= */ true, message.endOfFeed())));
+                  nowMs,
+                  Math.min(nowMs, capturedAtMs),
+                  /* live= */ true,
+                  message.endOfFeed(),
+                  session.publisherId),
+              context.getNowUs()));
       startReplication();
     }
   }
 
   /** Numbers the segment that starts with {@code message}. */
-  private SegmentSlot chooseSlot(Session session, int streamId, OriginMessage.Chunk message) {
+  private SegmentSlot chooseSlot(
+      PublisherSession session, int streamId, OriginMessage.Chunk message) {
     SegmentIndex index = state.getIndex(streamId);
     CompleteSegment newest = session.getNewestSegment();
-    SavedSegment previous = newest == null ? index.getLatest() : newest.result.segment();
+    SavedSegment previous = newest == null ? index.getLatest() : newest.result().segment();
     boolean keyFrame = message.chunk().keyFrame();
     if (!keyFrame
         && (previous == null
             || message.previousToken()
-                != (newest == null ? index.getToken(index.getCount() - 1) : newest.token))) {
+                != (newest == null ? index.getToken(index.getCount() - 1) : newest.token()))) {
       throw new IllegalArgumentException(
           "segment has no key frame, and its predecessor was not saved");
     }
@@ -338,38 +383,16 @@ final class IngestService {
         .getNext(timed ? startMs : previous.slot().getEndMs(), toleranceMs, segmentMs);
   }
 
-  /**
-   * Under overload, the streams at the top of the directory are saved first. A segment that was cut
-   * short waits for the end of its interval, so that no deadline precedes the signed schedule.
-   */
   void startReplication() {
-    List<Session> sessions = new ArrayList<>(sessionsByStream.values());
-    sessions.removeIf(session -> session.waiting.isEmpty());
-    sessions.sort(
-        Comparator.comparingInt(
-            session ->
-                state
-                    .getDirectory()
-                    .getRank(session.waiting.element().result.segment().streamId())));
-    for (Session session : sessions) {
-      while (!session.waiting.isEmpty()
-          && replicatingBytes < MAX_REPLICATING_BYTES
-          && session.waiting.element().result.segment().slot().getEndMs() <= time.getNowMs()) {
-        CompleteSegment segment = session.waiting.remove();
-        session.replicating.add(segment);
-        replicatingBytes += segment.result.byteCount();
-        segment.result.replicateContents(
-            log,
-            blob ->
-                entries.proposeChange(new Change(segment.token, segment.result.segment()), blob));
-      }
-    }
+    scheduler.startReplication(sessionsByStream.values());
   }
 
   void onSegmentPublished(long token, SignedRecord manifest) {
-    for (Session session : sessionsByStream.values()) {
-      if (!session.replicating.isEmpty() && session.replicating.element().token == token) {
-        replicatingBytes -= session.replicating.remove().result.byteCount();
+    SegmentId published = ((Manifest) manifest.getBody()).segment();
+    for (PublisherSession session : sessionsByStream.values()) {
+      CompleteSegment oldest = session.replicating.peek();
+      if (oldest != null && oldest.result().segment().getId().equals(published)) {
+        session.replicating.remove();
         clients.sendMessage(session.client, new OriginMessage.Acknowledgement(token, manifest));
       }
     }

@@ -67,7 +67,8 @@ final class LegacyEntries {
             capturedAtMs,
             Manifest.Encryption.NONE,
             List.of(
-                new SavedSegment.Rendition(Sha256.readFrom(in), Sha256.readFrom(in), generations)));
+                new SavedSegment.Rendition(Sha256.readFrom(in), Sha256.readFrom(in), generations)),
+            /* publisherId= */ 0);
     return new MatchEntry(
         signedAtMs,
         new Change(token, segment),

@@ -71,6 +71,8 @@ final class MatchTimeService {
   private long confirmedAtUs = NEVER_US;
 
   private long confirmedTimeMs;
+  private long servedUs;
+  private long lastEventUs;
 
   MatchTimeService(Replica replica) {
     host = replica.host();
@@ -113,6 +115,14 @@ final class MatchTimeService {
         && log.findPendingRestoreId() == 0
         && context.getNowUs() - confirmedAtUs < CONFIRMATION_TIMEOUT_US
         && getNowMs() < state.getLastEntryTimeMs() + HORIZON_MS;
+  }
+
+  /**
+   * Returns for how long this leader has answered clients in its term. Its own pauses and outages
+   * are left out, so that they do not count as a client's silence.
+   */
+  long getServedUs() {
+    return servedUs;
   }
 
   /** Returns a match time at which no later leader existed yet. Requires {@link #isServing}. */
@@ -174,6 +184,7 @@ final class MatchTimeService {
 
   void onLeadershipChanged() {
     pingCount = 0;
+    servedUs = 0;
     restartConfirmation();
     wallOffsetsMs.clear();
     if (log.isLeader() && clock.isRunning()) {
@@ -188,6 +199,10 @@ final class MatchTimeService {
     }
     resumeClock();
     long nowUs = context.getNowUs();
+    if (isServing()) {
+      servedUs += Math.min(nowUs - lastEventUs, PING_INTERVAL_US);
+    }
+    lastEventUs = nowUs;
     if (nowUs < nextPingUs) {
       return;
     }

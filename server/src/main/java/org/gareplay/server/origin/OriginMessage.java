@@ -26,6 +26,9 @@ public sealed interface OriginMessage {
   /** A publisher has at most this many segments on their way to the log. */
   int MAX_WINDOW_SEGMENT_COUNT = 32;
 
+  /** Each of those starts within this size, which sustains 25 Mbit/s with commits of 0.6 s. */
+  int WINDOW_BYTES = 2 << 20;
+
   /** Writes the type code and the fields. */
   void writeTo(WireWriter writer);
 
@@ -46,7 +49,7 @@ public sealed interface OriginMessage {
               in.readString(),
               in.readInt64(),
               StreamFormats.readFormat(in),
-              in.readInt64(),
+              Capture.readFrom(in),
               in.readInt64(),
               in.readInt64(),
               in.readInt32(),
@@ -136,8 +139,12 @@ public sealed interface OriginMessage {
     }
   }
 
+  private static int readDuration(WireReader reader) {
+    return reader.readInt32("chunk duration", 0, 1 << 24);
+  }
+
   static LayerChunk readLayers(WireReader reader) {
-    int durationMs = reader.readInt32("chunk duration", 0, 1 << 24);
+    int durationMs = readDuration(reader);
     boolean endOfSegment = reader.readBoolean();
     return new LayerChunk(reader.readBlob(), reader.readBlob(), durationMs, endOfSegment);
   }
@@ -228,8 +235,8 @@ public sealed interface OriginMessage {
    *
    * @param publisherId random for each run of a publisher
    * @param format the format of the oldest unacknowledged segment, or else of the next one
-   * @param oldestToken random idempotency key of that segment, or 0 if the publisher is idle
-   * @param oldestSequence sequence number of that segment's first chunk
+   * @param oldest that segment's first chunk, or {@link Capture#NONE} if the publisher is idle
+   * @param oldestSequence sequence number of that chunk
    * @param sentSequence sequence number of the next chunk that the publisher sends
    * @param onBackup whether a backup input replaces the camera
    */
@@ -238,7 +245,7 @@ public sealed interface OriginMessage {
       String stream,
       long publisherId,
       StreamFormat format,
-      long oldestToken,
+      Capture oldest,
       long oldestSequence,
       long sentSequence,
       int attempt,
@@ -248,9 +255,28 @@ public sealed interface OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat.writeTo(writer.writeInt8(1)).writeString(stream).writeInt64(publisherId);
-      StreamFormats.writeFormat(writer, format).writeInt64(oldestToken).writeInt64(oldestSequence);
+      oldest.writeTo(StreamFormats.writeFormat(writer, format)).writeInt64(oldestSequence);
       writer.writeInt64(sentSequence).writeInt32(attempt);
       writer.writeString(title.text()).writeBoolean(title.replacing()).writeBoolean(onBackup);
+    }
+  }
+
+  /**
+   * Locates a chunk in its camera's output.
+   *
+   * @param token random idempotency key of its segment
+   * @param endMs match time of the end of capture, or {@link MatchClock#UNKNOWN}
+   */
+  record Capture(long token, long previousToken, long endMs, int durationMs) {
+    public static final Capture NONE = new Capture(0, 0, MatchClock.UNKNOWN, 0);
+
+    static Capture readFrom(WireReader in) {
+      return new Capture(in.readInt64(), in.readInt64(), readTime(in), readDuration(in));
+    }
+
+    WireWriter writeTo(WireWriter writer) {
+      writer.writeInt64(token).writeInt64(previousToken);
+      return writer.writeInt64(endMs).writeInt32(durationMs);
     }
   }
 
@@ -286,6 +312,10 @@ public sealed interface OriginMessage {
       boolean endOfFeed,
       CaptureChunk chunk)
       implements OriginMessage {
+    Capture getCapture() {
+      return new Capture(token, previousToken, capturedAtMs, chunk.getDurationMs());
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(3).writeString(stream).writeInt64(publisherId).writeInt64(sequence);

@@ -17,6 +17,7 @@ import org.gareplay.protocol.wire.WireWriter;
  *
  * @param live false for a segment of an upload, which has no deadline
  * @param capturedAtMs match time of the end of capture
+ * @param publisherId the run of the publisher that sent it, or 0 if there is none on record
  */
 record SavedSegment(
     int streamId,
@@ -28,7 +29,8 @@ record SavedSegment(
     int durationMs,
     long capturedAtMs,
     Manifest.Encryption encryption,
-    List<Rendition> renditions) {
+    List<Rendition> renditions,
+    long publisherId) {
   /** The hashes and generations of one rendition. */
   record Rendition(Sha256 sha256, Sha256 keySha256, List<GenerationInfo> generations) {}
 
@@ -82,7 +84,8 @@ record SavedSegment(
         in.readUint16(),
         in.readInt64(),
         entryVersion < 3 ? Manifest.Encryption.NONE : Manifest.Encryption.readFrom(in),
-        renditions);
+        renditions,
+        entryVersion < 4 ? 0 : in.readInt64());
   }
 
   void writeTo(WireWriter out) {
@@ -94,5 +97,6 @@ record SavedSegment(
     out.writeInt32(slot.previousNumber()).writeInt64(slot.epochMs());
     out.writeBoolean(live).writeBoolean(keyFrame).writeBoolean(last);
     encryption.writeTo(out.writeInt16(durationMs).writeInt64(capturedAtMs));
+    out.writeInt64(publisherId);
   }
 }

@@ -141,7 +141,8 @@ final class SegmentBuilder {
   }
 
   /** Finishes the hashes, so it may be called only once. */
-  Result finishSegment(long nowMs, long capturedAtMs, boolean live, boolean last) {
+  Result finishSegment(
+      long nowMs, long capturedAtMs, boolean live, boolean last, long publisherId) {
     List<SavedSegment.Rendition> descriptions = new ArrayList<>();
     List<byte[]> contents = new ArrayList<>();
     for (RenditionBuilder rendition : renditions) {
@@ -163,7 +164,8 @@ final class SegmentBuilder {
             durationMs,
             capturedAtMs,
             encryption,
-            descriptions),
+            descriptions,
+            publisherId),
         contents,
         byteCount);
   }

@@ -132,6 +132,10 @@ final class SegmentIndex {
     return index >= 0 ? index : -index - 1;
   }
 
+  boolean endsWithToken(long token) {
+    return count > 0 && tokens[count - 1] == token;
+  }
+
   /** Returns the index of the segment that was saved under {@code token}, or -1. */
   int findToken(long token) {
     int index = count - 1;

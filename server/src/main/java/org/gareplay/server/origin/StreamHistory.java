@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,13 @@ final class StreamHistory {
   private final Map<Integer, Long> endedAtMsByStreamId = new HashMap<>();
   private final Set<Integer> titledStreamIds = new HashSet<>();
 
+  private final Map<String, Long> stoppedAtMsByName = new HashMap<>();
+
+  /** For each name, the end of each past stop by its start. A resume or a removal ends a stop. */
+  private final Map<String, NavigableMap<Long, Long>> stopsByName = new HashMap<>();
+
   void applyDirectory(Directory previous, Directory next, long timeMs) {
+    updateStops(previous, next, timeMs);
     previous
         .streams()
         .forEach(entry -> formerStreamsByName.put(entry.name(), entry.withEnded(true)));
@@ -32,6 +41,27 @@ final class StreamHistory {
         titledStreamIds.add(entry.streamId());
       }
     }
+  }
+
+  private void updateStops(Directory previous, Directory next, long timeMs) {
+    for (Directory.Entry entry : previous.streams()) {
+      Directory.Entry successor = next.findStream(entry.name());
+      if (entry.stopped() && (successor == null || !successor.stopped())) {
+        stopsByName
+            .computeIfAbsent(entry.name(), name -> new TreeMap<>())
+            .put(Objects.requireNonNull(stoppedAtMsByName.remove(entry.name())), timeMs);
+      }
+    }
+    next.streams().stream()
+        .filter(Directory.Entry::stopped)
+        .forEach(entry -> stoppedAtMsByName.putIfAbsent(entry.name(), timeMs));
+  }
+
+  /** Returns whether a stop that has ended overlaps {@code startMs} to {@code endMs}. */
+  boolean wasStopped(String name, long startMs, long endMs) {
+    NavigableMap<Long, Long> stops = stopsByName.get(name);
+    Map.Entry<Long, Long> stop = stops == null ? null : stops.lowerEntry(endMs);
+    return stop != null && stop.getValue() > startMs;
   }
 
   Directory.@Nullable Entry findFormerStream(String name) {

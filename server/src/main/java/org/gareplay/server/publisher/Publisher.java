@@ -1,8 +1,6 @@
 package org.gareplay.server.publisher;
 
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
@@ -17,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one live stream to the origin, without I/O of its own. Each chunk goes through the spool,
- * which keeps it until its segment is acknowledged. Every {@code nowUs} is a monotonic time.
+ * which keeps it until its segment is acknowledged. Every {@code nowUs} is a monotonic time that
+ * starts at the wall-clock time.
  *
  * <p>The origin numbers the segments and recognises a retry by the segment's random token, so a
  * publisher needs no memory of earlier runs. It sends a window of segments ahead of the
@@ -29,9 +28,6 @@ public final class Publisher {
   /** Leaves time to reach the leader through a follower within 1 s. */
   private static final long LEADER_TIMEOUT_US = 500_000;
 
-  /** Sustains 25 Mbit/s while a commit takes up to 0.6 s. */
-  private static final int WINDOW_BYTES = 2 << 20;
-
   private final String stream;
   private final StreamFormat format;
   private final int replicaCount;
@@ -40,9 +36,6 @@ public final class Publisher {
   private final Spool spool;
   private final SyncQueue syncQueue;
   private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
-
-  /** By sequence number, the local capture times of chunks that preceded the match time. */
-  private final NavigableMap<Long, Long> untimedChunksUs = new TreeMap<>();
 
   private @Nullable SplittableRandom random;
   private long publisherId;
@@ -62,6 +55,12 @@ public final class Publisher {
   private boolean onBackup;
   private String lastRefusalReason = "";
   private OriginMessage.Title title = OriginMessage.Title.NONE;
+  private boolean drainOnly;
+  private boolean diskFull;
+  private boolean atSegmentStart = true;
+
+  /** Whether a chunk did not fit on the disk, and no segment with a key frame has started since. */
+  private boolean overflowing;
 
   /** {@code format} applies to new chunks; those in the spool keep their own. */
   public Publisher(
@@ -90,6 +89,13 @@ public final class Publisher {
     this.onBackup = onBackup;
   }
 
+  /**
+   * Declares that this run adds no chunk, so it claims the stream only for what the spool holds.
+   */
+  public void setDrainOnly() {
+    drainOnly = true;
+  }
+
   /** Mixes the start time into the seed, so that a restart with the same seed reuses no token. */
   private SplittableRandom ensureStarted(long nowUs) {
     if (random == null) {
@@ -103,17 +109,26 @@ public final class Publisher {
 
   /**
    * Adds a chunk whose capture ended at {@code capturedAtUs}. {@code endOfFeed} marks the last
-   * chunk of the feed.
+   * chunk of the feed. While the disk is full, new video is discarded and older video still sent.
    */
   public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
     MatchClock clock = link.getClock();
     long capturedAtMs =
         clock.isRunning() ? clock.convertPastUs(capturedAtUs) / 1000 : MatchClock.UNKNOWN;
-    long sequence =
-        spool.appendChunk(
-            chunk, capturedAtMs, endOfFeed, format, ensureStarted(nowUs).nextLong() | 1);
-    if (!clock.isRunning()) {
-      untimedChunksUs.put(sequence, capturedAtUs);
+    boolean alreadyReported = overflowing && !atSegmentStart;
+    diskFull = !spool.hasSpaceFor(chunk);
+    overflowing = diskFull || (overflowing && !(atSegmentStart && chunk.keyFrame()));
+    atSegmentStart = chunk.isEndOfSegment();
+    if (!overflowing) {
+      spool.appendChunk(
+          chunk,
+          new Spool.CaptureTime(capturedAtMs, capturedAtUs),
+          endOfFeed,
+          format,
+          ensureStarted(nowUs).nextLong() | 1);
+    } else if (!alreadyReported) {
+      spool.interruptCapture();
+      host.onRefused("the spool's disk is full", true);
     }
     discardRejectedSegment(nowUs);
     sendChunks();
@@ -126,7 +141,7 @@ public final class Publisher {
     try {
       message = OriginMessage.parseMessage(bytes);
     } catch (MalformedMessageException e) {
-      reportRefusal("malformed message from replica " + replicaId + ": " + e.getMessage(), false);
+      reportRefusal("malformed message from replica " + replicaId + ": " + e.getMessage());
       return;
     }
     if (message instanceof OriginMessage.LeaderReply reply) {
@@ -152,7 +167,7 @@ public final class Publisher {
         rejection = refusal;
       }
       if (!discardRejectedSegment(nowUs)) {
-        reportRefusal(refusal.reason(), false);
+        reportRefusal(refusal.reason());
       }
     }
   }
@@ -164,14 +179,13 @@ public final class Publisher {
     }
     String reason = rejection.reason();
     removeOldestSegment(nowUs);
-    reportRefusal(reason, true);
+    host.onRefused(reason, true);
     return true;
   }
 
   private void removeOldestSegment(long nowUs) {
     spool.removeOldestSegment();
     rejection = null;
-    untimedChunksUs.headMap(spool.getStartSequence()).clear();
     if (receiverId < 0 || sentSequence < spool.getStartSequence()) {
       restartSending(-1, 0);
       nextProbeUs = nowUs;
@@ -183,10 +197,10 @@ public final class Publisher {
     return oldest != null && oldest.token() == segmentToken;
   }
 
-  private void reportRefusal(String reason, boolean discarded) {
-    if (discarded || !reason.equals(lastRefusalReason)) {
+  private void reportRefusal(String reason) {
+    if (!reason.equals(lastRefusalReason)) {
       lastRefusalReason = reason;
-      host.onRefused(reason, discarded);
+      host.onRefused(reason, false);
     }
   }
 
@@ -198,10 +212,10 @@ public final class Publisher {
   }
 
   private void sendChunks() {
-    long windowEnd = spool.getWindowEnd(OriginMessage.MAX_WINDOW_SEGMENT_COUNT, WINDOW_BYTES);
+    long windowEnd =
+        spool.getWindowEnd(OriginMessage.MAX_WINDOW_SEGMENT_COUNT, OriginMessage.WINDOW_BYTES);
     for (; receiverId >= 0 && sentSequence < windowEnd; sentSequence++) {
       Spool.Entry entry = spool.readChunk(sentSequence);
-      Long capturedAtUs = untimedChunksUs.get(sentSequence);
       host.sendToOrigin(
           receiverId,
           new OriginMessage.Chunk(
@@ -211,9 +225,7 @@ public final class Publisher {
                   entry.header().token(),
                   entry.header().previousToken(),
                   entry.header().format(),
-                  capturedAtUs == null
-                      ? entry.capturedAtMs()
-                      : link.getClock().convertPastUs(capturedAtUs) / 1000,
+                  entry.time().toMatchMs(link.getClock()),
                   entry.endOfFeed(),
                   entry.chunk())
               .toBytes());
@@ -232,6 +244,10 @@ public final class Publisher {
     }
     nextProbeUs = nowUs + PROBE_INTERVAL_US;
     Spool.Header oldest = spool.getOldestHeader();
+    if (oldest == null && (drainOnly || diskFull)) {
+      // A probe would set the stream's format, and keep a standby from taking over.
+      return;
+    }
     for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
       host.sendToOrigin(
           replicaId,
@@ -240,7 +256,7 @@ public final class Publisher {
                   stream,
                   publisherId,
                   oldest == null ? format : oldest.format(),
-                  oldest == null ? 0 : oldest.token(),
+                  spool.describeOldestChunk(link.getClock()),
                   spool.getStartSequence(),
                   sentSequence,
                   attempt,

@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * have consecutive sequence numbers, which hold for one run.
  */
 final class Spool {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.spool");
+
+  /** Covers the framing and the file system's own blocks. */
+  private static final int MIN_FREE_BYTES = 1 << 20;
 
   /**
    * Identifies a segment.
@@ -36,8 +39,21 @@ final class Spool {
    */
   record Header(long token, long previousToken, StreamFormat format) {}
 
-  /** A chunk and the match time of the end of its capture, or {@link MatchClock#UNKNOWN}. */
-  record Entry(Header header, long capturedAtMs, boolean endOfFeed, CaptureChunk chunk) {}
+  /**
+   * The end of a chunk's capture. Either reading can be {@link MatchClock#UNKNOWN}.
+   *
+   * @param localUs the publisher's clock, which each run starts at the wall-clock time
+   */
+  record CaptureTime(long matchMs, long localUs) {
+    /** Converts the local time of a chunk that was captured before the origin first answered. */
+    long toMatchMs(MatchClock clock) {
+      return matchMs == MatchClock.UNKNOWN && localUs != MatchClock.UNKNOWN && clock.isRunning()
+          ? clock.convertPastUs(localUs) / 1000
+          : matchMs;
+    }
+  }
+
+  record Entry(Header header, CaptureTime time, boolean endOfFeed, CaptureChunk chunk) {}
 
   private static final class SegmentFile {
     final String name;
@@ -46,15 +62,20 @@ final class Spool {
     final long precedingBytes;
     final Header header;
     final boolean keyFrame;
+    final CaptureTime firstTime;
+    final int firstDurationMs;
+    CaptureTime lastTime;
     boolean complete;
 
-    SegmentFile(
-        String name, long firstSequence, long precedingBytes, Header header, boolean keyFrame) {
+    SegmentFile(String name, long firstSequence, long precedingBytes, Header header, Entry first) {
       this.name = name;
       this.firstSequence = firstSequence;
       this.precedingBytes = precedingBytes;
       this.header = header;
-      this.keyFrame = keyFrame;
+      keyFrame = first.chunk.keyFrame();
+      firstTime = first.time;
+      firstDurationMs = first.chunk.getDurationMs();
+      lastTime = first.time;
     }
 
     int getSize() {
@@ -93,14 +114,12 @@ final class Spool {
   private void recoverFile(String name) {
     byte[] bytes = disk.readBytes(name, 0, Math.toIntExact(disk.getSize(name)));
     SegmentFile file = null;
-    long capturedAtMs = MatchClock.UNKNOWN;
     WireReader frame;
     while ((file == null || !file.complete)
         && (frame = Frames.openFrame(bytes, file == null ? 0 : file.getSize(), Integer.MAX_VALUE))
             != null) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
       Entry entry = parseEntry(frame);
-      capturedAtMs = entry.capturedAtMs;
       if (file == null) {
         Header header = entry.header;
         boolean predecessorTruncated = previousToken == 0 && !filesBySequence.isEmpty();
@@ -108,9 +127,9 @@ final class Spool {
             addFile(
                 name,
                 predecessorTruncated ? new Header(header.token, 0, header.format) : header,
-                entry.chunk);
+                entry);
       }
-      addFrame(file, entry.chunk, frameBytes);
+      addFrame(file, entry, frameBytes);
     }
     if (file == null) {
       disk.deleteFile(name);
@@ -120,14 +139,26 @@ final class Spool {
     disk.rewriteFile(name, 0);
     if (!file.complete) {
       disk.truncateFile(name, file.getSize());
-      LayerChunk end = new LayerChunk(new byte[0], new byte[0], 0, true);
-      List<LayerChunk> renditions =
-          Collections.nCopies(file.header.format.getRenditionCount(), end);
-      writeEntry(
-          file,
-          new Entry(file.header, capturedAtMs, false, new CaptureChunk(renditions, file.keyFrame)));
-      previousToken = 0;
+      interruptCapture();
     }
+  }
+
+  /**
+   * Ends the open segment, if any, with an empty chunk that takes no disk space. The next segment
+   * has no usable predecessor.
+   */
+  void interruptCapture() {
+    SegmentFile file = findOpenFile();
+    if (file != null) {
+      file.complete = true;
+      endSequence++;
+    }
+    previousToken = 0;
+  }
+
+  private @Nullable SegmentFile findOpenFile() {
+    SegmentFile file = filesBySequence.isEmpty() ? null : filesBySequence.lastEntry().getValue();
+    return file == null || file.complete ? null : file;
   }
 
   private Entry parseEntry(WireReader frame) {
@@ -150,39 +181,42 @@ final class Spool {
       frame.readInt64(); // The capture time on the publisher's wall clock.
       return new Entry(
           new Header(token, 0, StreamFormat.BASIC),
-          MatchClock.UNKNOWN,
+          new CaptureTime(MatchClock.UNKNOWN, MatchClock.UNKNOWN),
           frame.readBoolean(),
           new CaptureChunk(OriginMessage.readLayers(frame)));
     }
     return new Entry(
         new Header(token, frame.readInt64(), StreamFormats.readFormat(frame)),
-        OriginMessage.readTime(frame),
+        new CaptureTime(
+            OriginMessage.readTime(frame), version == 2 ? MatchClock.UNKNOWN : frame.readInt64()),
         frame.readBoolean(),
         OriginMessage.readChunk(frame));
   }
 
+  boolean hasSpaceFor(CaptureChunk chunk) {
+    return disk.getFreeBytes() - chunk.getByteCount() >= MIN_FREE_BYTES;
+  }
+
   /**
    * Appends to the open segment, or starts a segment of {@code format} under {@code unusedToken}.
-   * Returns the chunk's sequence number.
    */
-  long appendChunk(
+  void appendChunk(
       CaptureChunk chunk,
-      long capturedAtMs,
+      CaptureTime time,
       boolean endOfFeed,
       StreamFormat format,
       long unusedToken) {
-    SegmentFile file = filesBySequence.isEmpty() ? null : filesBySequence.lastEntry().getValue();
-    if (file == null || file.complete) {
-      String name = HexFormat.of().toHexDigits(nextFileNumber++) + ".spool";
-      file = addFile(name, new Header(unusedToken, previousToken, format), chunk);
+    SegmentFile file = findOpenFile();
+    Header header = file == null ? new Header(unusedToken, previousToken, format) : file.header;
+    Entry entry = new Entry(header, time, endOfFeed, chunk);
+    if (file == null) {
+      file = addFile(HexFormat.of().toHexDigits(nextFileNumber++) + ".spool", header, entry);
     }
-    writeEntry(file, new Entry(file.header, capturedAtMs, endOfFeed, chunk));
-    return endSequence - 1;
+    writeEntry(file, entry);
   }
 
-  private SegmentFile addFile(String name, Header header, CaptureChunk firstChunk) {
-    SegmentFile file =
-        new SegmentFile(name, endSequence, totalBytes, header, firstChunk.keyFrame());
+  private SegmentFile addFile(String name, Header header, Entry first) {
+    SegmentFile file = new SegmentFile(name, endSequence, totalBytes, header, first);
     filesBySequence.put(endSequence, file);
     previousToken = header.token;
     return file;
@@ -192,15 +226,19 @@ final class Spool {
     WireWriter writer = new WireWriter().writeInt8(FORMAT_VERSION).writeString(stream);
     writer.writeInt64(entry.header.token).writeInt64(entry.header.previousToken);
     StreamFormats.writeFormat(writer, entry.header.format);
-    writer.writeInt64(entry.capturedAtMs).writeBoolean(entry.endOfFeed);
+    writer
+        .writeInt64(entry.time.matchMs)
+        .writeInt64(entry.time.localUs)
+        .writeBoolean(entry.endOfFeed);
     byte[] frame = Frames.encodeFrame(OriginMessage.writeChunk(writer, entry.chunk).toByteArray());
     disk.appendBytes(file.name, frame);
-    addFrame(file, entry.chunk, frame.length);
+    addFrame(file, entry, frame.length);
   }
 
-  private void addFrame(SegmentFile file, CaptureChunk chunk, int frameBytes) {
+  private void addFrame(SegmentFile file, Entry entry, int frameBytes) {
     file.frameOffsets.add(file.getSize() + frameBytes);
-    file.complete = chunk.isEndOfSegment();
+    file.complete = entry.chunk.isEndOfSegment();
+    file.lastTime = entry.time;
     totalBytes += frameBytes;
     endSequence++;
   }
@@ -211,6 +249,18 @@ final class Spool {
 
   @Nullable Header getOldestHeader() {
     return filesBySequence.isEmpty() ? null : getOldestFile().header;
+  }
+
+  OriginMessage.Capture describeOldestChunk(MatchClock clock) {
+    if (filesBySequence.isEmpty()) {
+      return OriginMessage.Capture.NONE;
+    }
+    SegmentFile file = getOldestFile();
+    return new OriginMessage.Capture(
+        file.header.token,
+        file.header.previousToken,
+        file.firstTime.toMatchMs(clock),
+        file.firstDurationMs);
   }
 
   boolean isOldestComplete() {
@@ -242,6 +292,13 @@ final class Spool {
     SegmentFile file = filesBySequence.floorEntry(sequence).getValue();
     int index = (int) (sequence - file.firstSequence);
     int offset = file.frameOffsets.get(index);
+    if (offset == file.getSize()) {
+      LayerChunk end = new LayerChunk(new byte[0], new byte[0], 0, true);
+      List<LayerChunk> renditions =
+          Collections.nCopies(file.header.format.getRenditionCount(), end);
+      return new Entry(
+          file.header, file.lastTime, false, new CaptureChunk(renditions, file.keyFrame));
+    }
     WireReader frame =
         Frames.openFrame(
             disk.readBytes(file.name, offset, file.frameOffsets.get(index + 1) - offset),
@@ -251,7 +308,7 @@ final class Spool {
       throw new StorageFormatException("spool file " + file.name + " is damaged at byte " + offset);
     }
     Entry entry = parseEntry(frame);
-    return new Entry(file.header, entry.capturedAtMs, entry.endOfFeed, entry.chunk);
+    return new Entry(file.header, entry.time, entry.endOfFeed, entry.chunk);
   }
 
   void removeOldestSegment() {

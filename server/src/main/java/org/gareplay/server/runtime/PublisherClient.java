@@ -7,8 +7,11 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -38,6 +41,10 @@ public final class PublisherClient implements AutoCloseable {
   private final List<MessageClient> replicas = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<Boolean>> drainWaiters = new ArrayList<>();
   private volatile Set<Integer> unreachableReplicas = Set.of();
+  private final Map<String, Integer> discardCountsByReason = new ConcurrentSkipListMap<>();
+
+  /** A standby discards segments for hours, so a reason is logged once between acknowledgements. */
+  private String loggedDiscardReason = "";
 
   private PublisherClient(
       String stream,
@@ -83,6 +90,43 @@ public final class PublisherClient implements AutoCloseable {
       Path spoolDirectory,
       Consumer<Manifest> acknowledgementListener)
       throws IOException {
+    return startClient(
+        venue,
+        keys,
+        stream,
+        format,
+        spoolDirectory,
+        acknowledgementListener,
+        publisher -> publisher.setTitle(title));
+  }
+
+  /** Starts a publisher that only sends its spool. {@link #addChunk} must not be called. */
+  public static PublisherClient startDrain(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener)
+      throws IOException {
+    return startClient(
+        venue,
+        keys,
+        stream,
+        StreamFormat.BASIC,
+        spoolDirectory,
+        acknowledgementListener,
+        Publisher::setDrainOnly);
+  }
+
+  private static PublisherClient startClient(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      StreamFormat format,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener,
+      Consumer<Publisher> initializer)
+      throws IOException {
     NodeRunner runner =
         new NodeRunner(
             "publisher-" + Names.checkStreamName(stream), spoolDirectory, ServerClock::getNowUs);
@@ -90,7 +134,7 @@ public final class PublisherClient implements AutoCloseable {
       PublisherClient client =
           new PublisherClient(
               stream, format, venue.origins().size(), runner, acknowledgementListener);
-      client.publisher.setTitle(title);
+      initializer.accept(client.publisher);
       for (VenueFile.Node node : venue.origins()) {
         int replicaId = client.replicas.size();
         client.replicas.add(
@@ -148,6 +192,11 @@ public final class PublisherClient implements AutoCloseable {
     return empty;
   }
 
+  /** Returns the number of segments that this run has discarded or cut short, by reason. */
+  public Map<String, Integer> getDiscardCounts() {
+    return new TreeMap<>(discardCountsByReason);
+  }
+
   /** Drops all messages to and from these replicas, as a network fault would. For emulators. */
   public void setUnreachableReplicas(Set<Integer> replicaIds) {
     unreachableReplicas = replicaIds;
@@ -198,17 +247,24 @@ public final class PublisherClient implements AutoCloseable {
 
     @Override
     public void onAcknowledged(Manifest manifest) {
+      loggedDiscardReason = "";
       acknowledgementListener.accept(manifest);
       notifyIfDrained();
     }
 
     @Override
     public void onRefused(String reason, boolean discarded) {
-      logger
-          .atWarn()
-          .addKeyValue("stream", stream)
-          .addKeyValue("reason", reason)
-          .log(discarded ? "segment discarded" : "segment refused");
+      if (!discarded || !reason.equals(loggedDiscardReason)) {
+        logger
+            .atWarn()
+            .addKeyValue("stream", stream)
+            .addKeyValue("reason", reason)
+            .log(discarded ? "segment discarded" : "segment refused");
+      }
+      if (discarded) {
+        loggedDiscardReason = reason;
+        discardCountsByReason.merge(reason, 1, Integer::sum);
+      }
       notifyIfDrained();
     }
   }

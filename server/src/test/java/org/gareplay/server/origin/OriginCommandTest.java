@@ -216,7 +216,7 @@ class OriginCommandTest {
             "live",
             7,
             StreamFormat.BASIC,
-            7,
+            new OriginMessage.Capture(7, 0, MatchClock.UNKNOWN, 200),
             0,
             0,
             0,

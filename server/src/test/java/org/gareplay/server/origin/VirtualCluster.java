@@ -55,6 +55,11 @@ final class VirtualCluster implements AutoCloseable {
     final int id;
     SimulatedDisk disk = new SimulatedDisk();
     Origin origin;
+    Publisher nodePublisher;
+
+    /** The acknowledgements of a node of {@link #addPublisher}. */
+    final List<Manifest> manifests = new ArrayList<>();
+
     long fsyncUs = 5000;
     boolean syncHanging;
     long sendDelayUs = 1000;
@@ -163,8 +168,8 @@ final class VirtualCluster implements AutoCloseable {
               return;
             }
             disk.completeSync();
-            if (id == PUBLISHER) {
-              publisher.onDiskSynced(getLocalUs());
+            if (nodePublisher != null) {
+              nodePublisher.onDiskSynced(getLocalUs());
             } else {
               origin.onDiskSynced(getLocalUs());
             }
@@ -191,7 +196,7 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void onAcknowledged(Manifest manifest) {
-      acknowledged.add(manifest);
+      (id == PUBLISHER ? acknowledged : manifests).add(manifest);
     }
 
     @Override
@@ -225,8 +230,8 @@ final class VirtualCluster implements AutoCloseable {
 
     private void scheduleTimer() {
       long localDueUs =
-          id == PUBLISHER
-              ? publisher.getNextTimerUs()
+          nodePublisher != null
+              ? nodePublisher.getNextTimerUs()
               : id == EDGE ? feed.getNextTimerUs() : origin.getNextTimerUs();
       long dueUs = nowUs + Math.max(0, localDueUs - getLocalUs());
       if (dueUs < timerUs) {
@@ -238,10 +243,12 @@ final class VirtualCluster implements AutoCloseable {
                 return;
               }
               timerUs = Long.MAX_VALUE;
-              switch (id) {
-                case PUBLISHER -> publisher.onTimer(getLocalUs());
-                case EDGE -> feed.onTimer(getLocalUs());
-                default -> origin.onTimer(getLocalUs());
+              if (nodePublisher != null) {
+                nodePublisher.onTimer(getLocalUs());
+              } else if (id == EDGE) {
+                feed.onTimer(getLocalUs());
+              } else {
+                origin.onTimer(getLocalUs());
               }
             });
       }
@@ -263,7 +270,7 @@ final class VirtualCluster implements AutoCloseable {
   /** The capture number of each prefix of each segment; a publisher's crash truncates a segment. */
   final Map<Sha256, Integer> captureNumbers = new HashMap<>();
 
-  final boolean[][] cutLinks = new boolean[5][5];
+  final boolean[][] cutLinks = new boolean[8][8];
   final MessageDigest trafficDigest = Sha256.createDigest();
   final SplittableRandom random;
   RecordingEdge edge;
@@ -339,10 +346,11 @@ final class VirtualCluster implements AutoCloseable {
     Node node = nodes.get(id);
     if (id == PUBLISHER) {
       publisher = new Publisher("live", format, replicaCount, 1, node, node.disk);
+      node.nodePublisher = publisher;
       chunkIndex = 0;
     } else if (id == EDGE) {
       feed = new OriginFeed(0, replicaCount, node, this::createEdge);
-    } else {
+    } else if (id < PUBLISHER) {
       node.origin =
           new Origin(
               new OriginConfig(id, replicaCount, SIGNING_KEY, PLAYOUT_DELAY_MS, 5000, mode, seed),
@@ -354,6 +362,30 @@ final class VirtualCluster implements AutoCloseable {
     node.incarnation++;
     node.timerUs = Long.MAX_VALUE;
     node.scheduleTimer();
+  }
+
+  /** Starts another publisher, whose camera captures {@code segmentBytes} every 200 ms. */
+  Node addPublisher(String stream, int segmentBytes) {
+    Node node = new Node(nodes.size());
+    nodes.add(node);
+    StreamFormat keyFrameFormat = new StreamFormat(200, 200, List.of(4000));
+    node.nodePublisher =
+        new Publisher(stream, keyFrameFormat, replicaCount, node.id, node, node.disk);
+    startNode(node.id);
+    scheduleKeyFrame(node, segmentBytes);
+    return node;
+  }
+
+  private void scheduleKeyFrame(Node node, int segmentBytes) {
+    node.scheduleCall(
+        nowUs + 200_000,
+        () -> {
+          byte[] bytes = new byte[segmentBytes];
+          random.nextBytes(bytes);
+          CaptureChunk chunk = new CaptureChunk(Layers.createChunk(bytes, segmentBytes, 200, true));
+          node.nodePublisher.addChunk(node.getLocalUs(), chunk, false, node.getLocalUs());
+          scheduleKeyFrame(node, segmentBytes);
+        });
   }
 
   private RecordingEdge createEdge() {
@@ -610,11 +642,11 @@ final class VirtualCluster implements AutoCloseable {
     receiver.scheduleCall(
         nowUs + sender.sendDelayUs,
         () -> {
-          if (receiver.id == PUBLISHER) {
-            publisher.onMessage(receiver.getLocalUs(), sender.id, message);
+          if (receiver.nodePublisher != null) {
+            receiver.nodePublisher.onMessage(receiver.getLocalUs(), sender.id, message);
           } else if (receiver.id == EDGE) {
             feed.onMessage(receiver.getLocalUs(), sender.id, message);
-          } else if (sender.id == PUBLISHER) {
+          } else if (sender.nodePublisher != null) {
             receiver.origin.onPublisherMessage(receiver.getLocalUs(), sender.id, message);
           } else if (sender.id == EDGE) {
             receiver.origin.onEdgeMessage(receiver.getLocalUs(), sender.id, message);

@@ -1,0 +1,124 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
+import java.util.List;
+import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Video that reaches the origin long after its capture. */
+class SpooledVideoTest extends ShortSegmentFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"resume", "resume and elect", "resume and restart", "remove"})
+  void shouldDiscardVideoThatWasCapturedDuringAStop(String ending) {
+    cluster.setIsolated(PUBLISHER, true);
+    cluster.advanceMs(1000);
+    executeCommand(new Command.SetStreamStopped("live", true));
+    long stoppedMs = cluster.getMatchTimeMs();
+    int capturedCount = cluster.capturedHashes.size();
+    if (ending.endsWith("restart")) {
+      cluster.startNode(PUBLISHER);
+    }
+    cluster.advanceMs(5000);
+    long resumedMs = cluster.getMatchTimeMs();
+    executeCommand(
+        ending.equals("remove")
+            ? new Command.RemoveStream("live")
+            : new Command.SetStreamStopped("live", false));
+    if (ending.endsWith("elect")) {
+      cluster.crashNode(cluster.getLeaderId());
+    } else if (ending.endsWith("restart")) {
+      cluster.startNode(PUBLISHER);
+    }
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(4000);
+
+    List<Long> timesMs = cluster.listTopManifests().stream().map(Manifest::capturedAtMs).toList();
+    assertThat(timesMs)
+        .noneMatch(timeMs -> timeMs > stoppedMs && timeMs - 200 < resumedMs)
+        .anyMatch(timeMs -> timeMs > resumedMs);
+    assertThat(timesMs).filteredOn(timeMs -> timeMs <= stoppedMs).hasSize(capturedCount);
+  }
+
+  @Test
+  void shouldLeaveAGapBeforeTheVideoOfARunThatNeverReachedTheOrigin() {
+    cluster.crashNode(PUBLISHER);
+    cluster.setIsolated(PUBLISHER, true);
+    cluster.advanceMs(10_000);
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(2000);
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(5000);
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.startNode(PUBLISHER);
+    cluster.assertConverged();
+
+    Manifest resumed = cluster.listTopManifests().get(15);
+    assertThat(resumed.segment().number()).isEqualTo(15 + 50);
+    assertThat(resumed.capturedAtMs()).isBetween(13_195L, 13_205L);
+  }
+
+  @Test
+  void shouldDrainWithoutChangingTheDirectory() {
+    Directory directory = cluster.edge.directory;
+    cluster.setIsolated(PUBLISHER, true);
+    cluster.advanceMs(2000);
+    cluster.format = StreamFormat.BASIC;
+    cluster.startNode(PUBLISHER);
+    cluster.publisher.setDrainOnly();
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.assertConverged();
+
+    assertThat(cluster.acknowledged).hasSameSizeAs(cluster.capturedHashes);
+    assertThat(cluster.edge.directory).isEqualTo(directory);
+  }
+
+  @Test
+  void shouldSendAFullSpoolAndContinueAtAKeyFrame() {
+    cluster.nodes.get(PUBLISHER).disk.setFreeBytes(3 << 20);
+    cluster.chunkBytes = 100_000;
+    cluster.setIsolated(PUBLISHER, true);
+    cluster.advanceMs(6400);
+    int keptCount = cluster.acknowledged.size() + cluster.publisher.getSpooledSegmentCount();
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(2600);
+    cluster.assertConverged();
+
+    assertThat(cluster.acknowledged).hasSize(keptCount + 10);
+    assertThat(cluster.refusals)
+        .hasSize(cluster.capturedHashes.size() - cluster.acknowledged.size())
+        .allMatch(reason -> reason.contains("disk is full"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldEndTheOpenSegmentWithoutAFreeByte(boolean restarting) {
+    try (VirtualCluster longSegments = new VirtualCluster(1, 1)) {
+      SimulatedDisk disk = longSegments.nodes.get(PUBLISHER).disk;
+      longSegments.advanceMs(3050);
+      disk.setFreeBytes(0);
+      if (restarting) {
+        longSegments.startNode(PUBLISHER);
+      }
+      longSegments.advanceMs(400);
+      disk.setFreeBytes(1 << 30);
+      longSegments.advanceMs(2000);
+      longSegments.assertConverged();
+
+      assertThat(longSegments.acknowledged)
+          .extracting(Manifest::durationMs)
+          .containsExactly(2000, 1000, 2000);
+      assertThat(longSegments.refusals).filteredOn(reason -> reason.contains("full")).hasSize(1);
+    }
+  }
+
+  private void executeCommand(Command command) {
+    cluster.executeCommand(cluster.getLeaderId(), command).requireOk();
+  }
+}

@@ -1,0 +1,58 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three ranked streams of 4 Mbit/s on an overloaded origin. */
+class StreamPriorityTest extends ThreeReplicaFixture {
+  private static final int STREAM_BYTES_PER_SECOND = 500_000;
+
+  private List<VirtualCluster.Node> publishers;
+
+  @BeforeEach
+  void startStreams() {
+    cluster.capturing = false;
+    publishers =
+        Stream.of("c", "b", "a")
+            .map(name -> cluster.addPublisher(name, STREAM_BYTES_PER_SECOND / 5))
+            .toList();
+    cluster.advanceMs(1100);
+    cluster.executeCommand(leaderId, new Command.RankStreams(List.of("c", "b", "a"))).requireOk();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldDelayOnlyTheStreamsThatExceedTheLinksCapacity(int fittingCount) {
+    cluster.replicaLinkBytesPerSecond = (2 * fittingCount + 1) * STREAM_BYTES_PER_SECOND / 2;
+    cluster.advanceMs(30_000);
+
+    for (VirtualCluster.Node node : publishers.subList(0, fittingCount)) {
+      assertThat(node.nodePublisher.getSpooledSegmentCount()).isLessThan(15);
+      assertThat(node.manifests)
+          .extracting(manifest -> manifest.deadlineMs() - manifest.capturedAtMs())
+          .allMatch(delayMs -> delayMs < VirtualCluster.PLAYOUT_DELAY_MS + 3000);
+    }
+    assertThat(publishers.get(fittingCount).manifests.size()).isGreaterThan(40);
+
+    cluster.replicaLinkBytesPerSecond = 0;
+    cluster.advanceMs(3000);
+    assertThat(publishers).allMatch(node -> node.nodePublisher.getSpooledSegmentCount() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 600})
+  void shouldDelayNoStreamFurtherWhileOnlyTheLatencyIsHigh(int fsyncMs) {
+    cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 1000L * fsyncMs);
+    cluster.advanceMs(15_000);
+
+    assertThat(publishers)
+        .flatExtracting(node -> node.manifests)
+        .extracting(manifest -> manifest.deadlineMs() - manifest.capturedAtMs())
+        .allMatch(delayMs -> delayMs < VirtualCluster.PLAYOUT_DELAY_MS + 5 * fsyncMs + 10);
+  }
+}
