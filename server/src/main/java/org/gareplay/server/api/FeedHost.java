@@ -135,7 +135,7 @@ final class FeedHost implements AutoCloseable {
   }
 
   private void saveRecoveredSpools() {
-    for (Path directory : recoveredSpools) {
+    for (Path directory : List.copyOf(recoveredSpools)) {
       String name = FeedSpool.getFeedName(directory);
       try {
         replica.awaitCurrent();
