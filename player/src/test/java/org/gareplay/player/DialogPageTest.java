@@ -4,6 +4,7 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThatList;
 
 import com.microsoft.playwright.Mouse;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
 import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.junit.jupiter.api.Test;
@@ -217,6 +219,106 @@ class DialogPageTest extends PageFixture {
     DutyLimits expected =
         new DutyLimits(false, DutyLimits.DEFAULT.minBatteryLevel(), Long.MAX_VALUE);
     page.waitForCondition(() -> client.limits.equals(expected));
+  }
+
+  @Test
+  void showsDecisionInOpenSheetAndUntilItIsDismissed() {
+    originRoutes.post(
+        "/api/v1/uploads",
+        context -> {
+          context.bodyInputStream().readAllBytes();
+          context.json(Map.of("name", "upload-1", "state", "pending"));
+        });
+    originRoutes.get(
+        "/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
+    page.click("#open-share");
+    chooseRecording();
+    String decision = "The venue did not approve “Fan video”.";
+    assertThat(page.locator("#share")).containsText(decision);
+    assertThat(page.locator("#share")).not().containsText("after the venue approves it");
+
+    page.reload();
+    assertThat(page.locator("#notices p")).hasText(decision);
+    page.click("text=Dismiss");
+    page.reload();
+    assertThat(page.locator("#notice")).hasText("Waiting for main…");
+    assertThat(page.locator("#notices p")).hasCount(0);
+  }
+
+  @Test
+  void keepsTitleThatIsTypedDuringUpload() {
+    CountDownLatch typed = new CountDownLatch(1);
+    originRoutes.post(
+        "/api/v1/uploads",
+        context -> {
+          context.bodyInputStream().readAllBytes();
+          typed.await();
+          context.json(Map.of("name", "upload-1", "state", "published"));
+        });
+    page.click("#open-share");
+    page.fill("#share-title", "First");
+    chooseRecording();
+    page.fill("#share-title", "Second");
+    typed.countDown();
+    assertThat(page.locator("#share-status")).containsText("“First” was shared");
+    assertThat(page.locator("#share-title")).hasValue("Second");
+  }
+
+  @Test
+  void showsTheAppliedSettingsAfterFailedSaveAndAfterReload() {
+    page.click("#open-settings");
+    page.uncheck("#head-duty");
+    assertThat(page.locator("#settings-status")).hasText("Saved");
+    page.route("**/api/settings", Route::abort);
+    page.click("#head-duty");
+    assertThat(page.locator("#settings-status")).containsText("Not applied");
+    assertThat(page.locator("#head-duty")).not().isChecked();
+
+    page.unrouteAll();
+    page.waitForResponse("**/api/settings", page::reload);
+    page.click("#open-settings");
+    assertThat(page.locator("#settings")).isVisible();
+    assertThat(page.locator("#head-duty")).not().isChecked();
+  }
+
+  @Test
+  void doesNotCallATypedNumberSaved() {
+    page.click("#open-settings");
+    page.uncheck("#head-duty");
+    assertThat(page.locator("#settings-status")).hasText("Saved");
+    page.locator("#max-data").pressSequentially("25");
+    assertThat(page.locator("#settings-status")).isEmpty();
+  }
+
+  @Test
+  void refusesACameraTitleThatWouldBeCut() {
+    page.click("#open-share");
+    page.fill("#share-title", "ж".repeat(25));
+    page.click("#start-feed");
+    assertThat(page.locator("#share-status")).containsText("the title is 1 character(s) too long");
+    assertThat(page.locator("#share-title")).hasValue("ж".repeat(25));
+    assertThatList(originRequests).isEmpty();
+  }
+
+  @Test
+  void removesTheEndOfThePreviousCameraWhenTheNextOneStarts() {
+    AtomicInteger feedCount = new AtomicInteger();
+    originRoutes.post(
+        "/api/v1/feeds",
+        context -> context.json(Map.of("name", "fan-" + feedCount.incrementAndGet())));
+    originRoutes.post(
+        "/api/v1/feeds/fan-1/data",
+        context -> context.status(410).json(Map.of("error", "rejected")));
+    originRoutes.post(
+        "/api/v1/feeds/fan-2/data",
+        context -> context.json(Map.of("name", "fan-2", "state", "pending")));
+    page.click("#open-share");
+    page.click("#start-feed");
+    assertThat(page.locator("#notices p")).hasText("Your live video ended: rejected");
+    page.click("#open-share");
+    page.click("#start-feed");
+    assertThat(page.locator("#feed-state")).hasText("Waiting for approval");
+    assertThat(page.locator("#notices p")).hasCount(0);
   }
 
   private void chooseRecording() {

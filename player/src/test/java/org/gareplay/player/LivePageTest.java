@@ -247,6 +247,19 @@ class LivePageTest extends PageFixture {
     assertThatList((List<?>) page.evaluate("events")).isEqualTo(List.of("320", "160"));
   }
 
+  @Test
+  void watchesMainCameraWhileAnotherOneIsStopped() {
+    selectGoalCamera();
+    client.publishStreams(
+        2000,
+        client.createEntry(ScriptedClient.MAIN_STREAM_ID, ScriptedClient.MAIN_STREAM, false),
+        client.createEntry(ScriptedClient.GOAL_STREAM_ID, ScriptedClient.GOAL_STREAM, true));
+    assertThat(page.locator("#toast")).containsText("The venue has stopped");
+    assertThat(page.locator("#cameras button")).hasAttribute("aria-pressed", "true");
+    client.publishDirectory(2000, false);
+    page.waitForCondition(() -> client.stream.equals(ScriptedClient.GOAL_STREAM));
+  }
+
   /** Replaces the page's player, and plays one group of pictures. Needs {@code npm ci}. */
   private void startHlsJs() {
     client.selectSegmentDuration(200);

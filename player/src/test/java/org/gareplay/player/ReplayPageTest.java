@@ -253,6 +253,39 @@ class ReplayPageTest extends PageFixture {
     assertThatList(client.requestedClips).isEmpty();
   }
 
+  @Test
+  void marksASeekToMissingVideoAsLoading() {
+    var clip = client.publishClip(1, "goal", "Goal", false);
+    page.click(".replay");
+    page.waitForCondition(() -> client.requestedClips.contains("goal"));
+    client.deliverClipSegment(clip, 0, segments.get(0));
+    waitForVideo("video.currentTime > 0");
+    evaluateOnVideo("video.pause()");
+    assertThat(page.locator("#notice")).isHidden();
+    evaluateOnVideo("video.currentTime = 3");
+    assertThat(page.locator("#notice")).hasText("Loading the replay…");
+    client.deliverClipSegment(clip, 1, segments.get(1));
+    assertThat(page.locator("#notice")).isHidden();
+  }
+
+  @Test
+  void followsTheTitleOfAnOpenReplay() {
+    client.publishClip(1, "goal", "Goal", false);
+    page.click(".replay");
+    assertThat(page.locator("#replay-title")).hasText("Goal");
+    client.publishClip(2, "goal", "Own goal", false);
+    assertThat(page.locator("#replay-title")).hasText("Own goal");
+  }
+
+  @Test
+  void playsThePhonesOwnCopyWhileTheOriginHangs() {
+    page.route("**/api/origin/clips", unanswered -> {});
+    client.playSegment(0, FULL, segments.get(0));
+    page.click("#last-ten");
+    assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
+    waitForVideo("video.controls && video.currentTime > 0.2");
+  }
+
   @ParameterizedTest
   @CsvSource({"2000, false", "200, false", "200, true"})
   void presentsNoFrameOutsideInAndOutPoints(int segmentMs, boolean watchedLive) throws Exception {

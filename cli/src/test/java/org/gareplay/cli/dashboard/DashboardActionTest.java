@@ -56,7 +56,7 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(page.locator("#streams b")).hasText(new String[] {"goal", "main"});
     page.click("#streams li:has-text('main') button:text-is('Stop')");
     assertThat(page.locator("#streams small"))
-        .hasText(new String[] {"Rank 1 · ended", "Rank 2 · stopped"});
+        .hasText(new String[] {"Rank 1 · ended", "Rank 2 · stopped · ended"});
 
     page.onDialog(Dialog::accept);
     page.click("#rotate-key");
@@ -97,19 +97,11 @@ class DashboardActionTest extends DashboardFixture {
 
   @Test
   void resumeDoesNotReviveAWithdrawnCamera() throws IOException {
-    Path video = directory.resolve("feed.mp4");
-    Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4());
-    openHealthyDashboard();
-    OriginApiClient api = new OriginApiClient(venue, keys);
-    String name = api.sendRequest("POST", "feeds", null).path("name").asText();
-    page.click("#pending-clips button:text-is('Approve')");
-    assertThat(page.locator("#published-clips li")).hasCount(1);
-    api.uploadFile("feeds/" + name + "/data", video);
-    assertThat(page.locator("#streams small")).containsText(name);
+    String name = startApprovedCamera();
 
     page.click("#published-clips button:text-is('Withdraw')");
     assertThat(page.locator("#streams b")).hasCount(0);
-    assertThatThrownBy(() -> api.sendRequest("POST", "streams/" + name + "/resume", null))
+    assertThatThrownBy(() -> requestApi("POST", "streams/" + name + "/resume"))
         .hasMessageContaining("does not exist");
   }
 
@@ -135,7 +127,7 @@ class DashboardActionTest extends DashboardFixture {
         .hasText("The replay is saved. Fans do not see it until its camera is resumed.");
     assertThat(page.locator("#published-clips small")).containsText("hidden");
 
-    page.click("#streams button:text-is('Resume')");
+    page.click("#streams button:text-is('Show its replays')");
     assertThat(page.locator("#published-clips small")).not().containsText("hidden");
   }
 
@@ -185,12 +177,12 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(page.locator("#toast")).containsText("Nothing was revoked");
     assertThat(requestApi("GET", "tickets").path("revocation_count").asInt()).isZero();
 
-    page.fill("[name=block]", "3");
-    page.fill("[name=row]", "C");
-    page.fill("[name=seat]", "12");
-    page.click("#revoke-seat button");
-    assertThat(page.locator("#toast")).containsText("The ticket is revoked");
+    revokeSeat();
+    assertThat(page.locator("#toast")).containsText("The ticket is revoked. If a phone holds it");
     assertThat(requestApi("GET", "tickets").path("revocation_count").asInt()).isPositive();
+
+    revokeSeat();
+    assertThat(page.locator("#toast")).containsText("Already revoked");
   }
 
   /** A click count of 1 is a second click too slow for the system to call it a double click. */
@@ -231,6 +223,28 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(listClipNames("published")).containsExactly("late", "a");
   }
 
+  @Test
+  void renamesAFansCameraUnderPublishedToo() throws IOException {
+    startApprovedCamera();
+    page.click("#streams button:text-is('Rename')");
+    page.fill("#new-title", "North stand");
+    page.press("#new-title", "Enter");
+    assertThat(page.locator("#published-clips b")).hasText("North stand");
+  }
+
+  /** Returns the name of a fan's camera that is on air. */
+  private String startApprovedCamera() throws IOException {
+    Path video = directory.resolve("feed.mp4");
+    Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4());
+    openHealthyDashboard();
+    String name = requestApi("POST", "feeds").path("name").asText();
+    page.click("#pending-clips button:text-is('Approve')");
+    assertThat(page.locator("#published-clips li")).hasCount(1);
+    new OriginApiClient(venue, keys).uploadFile("feeds/" + name + "/data", video);
+    assertThat(page.locator("#streams small")).containsText(name);
+    return name;
+  }
+
   /** Opens the page with the clips a and b, and waits until their buttons accept clicks. */
   private void openWithClips(Clip.State state) throws IOException {
     page.setViewportSize(1440, 1600);
@@ -260,6 +274,13 @@ class DashboardActionTest extends DashboardFixture {
         "() => { window.postCount = 0; const send = fetch; window.fetch = (url, request) => { postCount += request.method === 'POST'; return send(url, request); }; }");
     pressMouse(clickCount);
     assertThat(page.evaluate("postCount")).isEqualTo(0);
+  }
+
+  private void revokeSeat() {
+    page.fill("[name=block]", "3");
+    page.fill("[name=row]", "C");
+    page.fill("[name=seat]", "12");
+    page.click("#revoke-seat button");
   }
 
   private void pressMouse(int clickCount) {

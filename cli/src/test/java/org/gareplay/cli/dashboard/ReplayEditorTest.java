@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +72,44 @@ class ReplayEditorTest extends DashboardFixture {
   }
 
   @Test
+  void keepsMarkedPointsAcrossAVisitToAnEarlierMinute() throws IOException {
+    openEditor(100);
+    page.getByLabel("In point 0.2 s later").click();
+    page.click("#window-earlier");
+    assertThat(page.locator("#in-time")).hasText("1:00.00");
+    page.click("#window-later");
+    assertThat(page.locator("#in-time")).hasText("1:30.20");
+  }
+
+  @Test
+  void publishesEqualPointsAsANewReplayAlsoAfterAWithdrawal() throws IOException {
+    openEditor(12);
+    publishReplay("first");
+    page.click("text=Edit replay");
+    publishReplay("second");
+    page.click("#published-clips li:has-text('first') button:text-is('Withdraw')");
+    page.click("text=Edit replay");
+    publishReplay("third");
+    page.mouse().move(0, 0);
+    assertThat(page.locator("#published-clips b")).hasText(new String[] {"third", "second"});
+  }
+
+  @Test
+  void offersACameraThatHasLeftTheDirectory() throws IOException {
+    openEditor(12);
+    page.click("#close-editor");
+    // The origin archives an ended camera only after minutes, so its answer is rewritten.
+    String list =
+        "{\"streams\":[],\"archived\":" + requestApi("GET", "streams").path("streams") + "}";
+    page.route(
+        "**/api/origin/streams", route -> route.fulfill(new Route.FulfillOptions().setBody(list)));
+    assertThat(page.locator("#streams small")).containsText("Not listed for fans");
+    assertThat(page.getByLabel("Rank main higher")).isDisabled();
+    page.click("text=Edit replay");
+    publishReplay("archived");
+  }
+
+  @Test
   void dragsAHandleAndMovesToAnEarlierMinute() throws IOException {
     openEditor(100);
     page.click("#window-earlier");
@@ -129,6 +168,12 @@ class ReplayEditorTest extends DashboardFixture {
     openHealthyDashboard();
     page.click("text=Edit replay");
     assertThat(page.locator("#publish-replay")).isEnabled();
+  }
+
+  private void publishReplay(String title) {
+    page.fill("#replay-title", title);
+    page.click("#publish-replay");
+    assertThat(page.locator("#published-clips")).containsText(title);
   }
 
   private Object readFrame(Locator video) {

@@ -100,11 +100,25 @@ class StandaloneDashboardTest {
     dashboard.fill("#new-title", "Halfway line");
     dashboard.press("#new-title", "Enter");
     dashboard.click("text=Edit replay");
+    assertThat(dashboard.locator("#publish-replay")).isEnabled();
+    int keyFrameMs = (Integer.parseInt(dashboard.inputValue("#out-point")) / 2000 - 1) * 2000;
+    dashboard.fill("#in-point", Integer.toString(keyFrameMs + 800));
+    dashboard.fill("#out-point", Integer.toString(keyFrameMs + 1600));
     dashboard.fill("#replay-title", "Opening goal");
     dashboard.click("#publish-replay");
     for (Page fan : fans) {
       assertThat(fan.locator("#cameras")).containsText("Halfway line");
       assertThat(fan.locator("#replays")).containsText("Opening goal");
+      fan.click(".replay");
+    }
+    dashboard.click("#published-clips button:text-is('Rename')");
+    dashboard.fill("#new-title", "Opening goal by 9");
+    dashboard.press("#new-title", "Enter");
+    for (Page fan : fans) {
+      assertThat(fan.locator("#replay-title")).hasText("Opening goal by 9");
+      assertThat(fan.locator("#video")).hasJSProperty("ended", true);
+      assertThat(((Number) fan.locator("#video").evaluate("video => video.duration")).doubleValue())
+          .isBetween(0.75, 0.85);
     }
 
     dashboard.click("#streams button:text-is('Stop')");

@@ -190,6 +190,38 @@ class DemoTest {
     }
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void fansListsFollowDuringFloodingAndAnOpenReplayContinuesAfterIt() throws Exception {
+    Process demo = startDemo(1800);
+    try (TestBrowser browser = new TestBrowser()) {
+      List<String> urls = readUrls(demo);
+      Page fanPage = browser.openPage();
+      fanPage.navigate(urls.get(0));
+      Page dashboard = browser.openPage();
+      dashboard.navigate(urls.get(1));
+      Locator cameras = dashboard.locator("#streams li");
+      cameras.nth(1).getByText("Cut last 10 s").click();
+      assertThat(fanPage.locator(".replay")).hasCount(1);
+      dashboard.click("text=Switch to flooding");
+      assertThat(dashboard.locator("#airtime-demand")).hasText("–");
+      assertThat(dashboard.locator("#head-count")).hasText("Heads: 1");
+
+      dashboard.click("#published-clips button:text-is('Withdraw')");
+      assertThat(fanPage.locator(".replay")).hasCount(0);
+      cameras.nth(1).locator("button:text-is('Stop')").click();
+      assertThat(fanPage.locator("#cameras button")).hasCount(1);
+      cameras.first().getByText("Cut last 10 s").click();
+      fanPage.waitForResponse("**/clips/*/next*", () -> fanPage.click(".replay"));
+
+      dashboard.click("text=Switch to GaReplay");
+      assertThat(fanPage.locator("#video")).hasJSProperty("controls", true);
+    } finally {
+      demo.destroy();
+      demo.waitFor();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"--fan-port, --dashboard-port", "--dashboard-port, --fan-port"})
   void busyPortErrorNamesTheOption(String option, String otherOption) throws IOException {

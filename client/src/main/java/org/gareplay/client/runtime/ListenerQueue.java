@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +64,9 @@ public final class ListenerQueue implements RenditionListener {
 
   /** The clips whose latest request has had its failure. */
   private final Set<String> failedClips = new HashSet<>();
+
+  /** The clips whose request the node has received, and has not finished. */
+  private final Set<String> pendingClips = new LinkedHashSet<>();
 
   private Directory latestDirectory = Directory.EMPTY;
   private Directory deliveredDirectory = Directory.EMPTY;
@@ -129,10 +133,15 @@ public final class ListenerQueue implements RenditionListener {
   /** Returns whether the match is still that of {@code seen}; otherwise fails the request. */
   synchronized boolean admitClipRequest(Directory seen, String clip) {
     failedClips.remove(clip);
+    pendingClips.add(clip);
     if (isOtherMatch(seen)) {
       onClipFailed(clip, RequestFailure.MATCH_CHANGED);
     }
     return !isOtherMatch(seen);
+  }
+
+  synchronized List<String> listPendingClips() {
+    return new ArrayList<>(pendingClips);
   }
 
   private boolean isOtherMatch(Directory earlier) {
@@ -161,6 +170,7 @@ public final class ListenerQueue implements RenditionListener {
   }
 
   synchronized void finishCancellation(String clip, long cancellationId) {
+    pendingClips.remove(clip);
     if (cancellationIds.getOrDefault(clip, 0L) <= cancellationId) {
       cancellationIds.remove(clip);
     }
@@ -194,6 +204,9 @@ public final class ListenerQueue implements RenditionListener {
 
   @Override
   public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
+    if (index + 1 == clip.getSegmentCount()) {
+      pendingClips.remove(clip.name());
+    }
     addRequestedSegment(
         clip.name(),
         bytes.length,
@@ -207,6 +220,7 @@ public final class ListenerQueue implements RenditionListener {
 
   @Override
   public synchronized void onClipFailed(String clip, RequestFailure failure) {
+    pendingClips.remove(clip);
     if (failedClips.add(clip)) {
       removeClipEvents(clip);
       addRequestedSegment(clip, 0, listener -> listener.onClipFailed(clip, failure));

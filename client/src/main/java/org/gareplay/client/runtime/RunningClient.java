@@ -118,6 +118,13 @@ public final class RunningClient implements GaReplayClient {
         });
   }
 
+  /** Repeats the unfinished clip requests, from index 0, to a node that has restarted. */
+  public void restoreClipRequests() {
+    driver.accept(
+        (node, nowUs) ->
+            listeners.listPendingClips().forEach(clip -> node.requestClip(nowUs, clip)));
+  }
+
   @Override
   public CompletableFuture<PhoneStatus> getStatus() {
     CompletableFuture<PhoneStatus> status = new CompletableFuture<>();

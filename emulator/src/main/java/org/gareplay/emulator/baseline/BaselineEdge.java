@@ -21,6 +21,7 @@ import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.access.KeyService;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -70,6 +71,7 @@ final class BaselineEdge implements EdgeNode {
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final Deque<StreamMessage> recentMessages = new ArrayDeque<>();
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
+  private final Map<String, SignedRecord> clipRecordsByName = new TreeMap<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
   private final PlaybackLedger ledger = new PlaybackLedger();
   private Directory directory = Directory.EMPTY;
@@ -114,6 +116,11 @@ final class BaselineEdge implements EdgeNode {
         .forEach(rotation -> sendToPhone(connectionId, encodeRecord(rotation, false)));
     if (directoryRecord != null && registration.directoryVersion() < directory.version()) {
       sendToPhone(connectionId, encodeRecord(directoryRecord, false));
+      if (registration.directoryVersion() == Directory.EMPTY.version()) {
+        clipRecordsByName
+            .values()
+            .forEach(clip -> sendToPhone(connectionId, encodeRecord(clip, false)));
+      }
     }
     SignedRecord manifest = latestManifests.get(findStreamId(registration));
     if (manifest != null && registration.needsManifest()) {
@@ -173,6 +180,9 @@ final class BaselineEdge implements EdgeNode {
         && latest.version() > directory.version()) {
       directory = latest;
       directoryRecord = record;
+      sendToMembers(encodeRecord(record, false));
+    } else if (record.getBody() instanceof ClipEntry clip) {
+      clipRecordsByName.put(clip.name(), record);
       sendToMembers(encodeRecord(record, false));
     } else if (record.getBody() instanceof KeyRotation
         && record.getKeyIndex() == rotations.size()) {

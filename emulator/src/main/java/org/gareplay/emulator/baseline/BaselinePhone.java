@@ -20,6 +20,7 @@ import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -166,6 +167,9 @@ final class BaselinePhone implements PhoneNode {
     nextTimerUs = nowUs;
     if (record.getBody() instanceof Directory latest) {
       directory = latest;
+      listener.onDirectoryChanged(latest);
+    } else if (record.getBody() instanceof ClipEntry clip) {
+      listener.onCatalogueChanged(clip);
     } else if (record.getBody() instanceof GenerationAnnouncement announcement) {
       GenerationInfo info = announcement.generation();
       long earliestDeadlineMs = record.getSignedAtMs() + directory.playoutDelayMs();

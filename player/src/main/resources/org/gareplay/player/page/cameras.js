@@ -12,12 +12,14 @@ export const getPlayableStream = (state) => (findSubscribed(state)?.stopped ? nu
 
 /**
  * Returns the stream to subscribe to. While the chosen camera has ended or does not exist, the main
- * one stands in for it.
+ * one stands in for it; so it does while a camera of lower rank is stopped.
  */
 export function selectStream(state, chosenStream) {
   const chosen = state.streams.find(({ name }) => name === chosenStream);
-  if (chosenStream === null || (chosen && !chosen.ended)) return chosenStream;
-  return listCameras(state)[0]?.name ?? state.stream;
+  const [main] = listCameras(state);
+  const replaced = chosen?.stopped && main === state.streams[0];
+  if (chosenStream === null || (chosen && !chosen.ended && !replaced)) return chosenStream;
+  return main?.name ?? state.stream;
 }
 
 /** Lists the cameras by title. A tap calls onSelect with the stream's name. */

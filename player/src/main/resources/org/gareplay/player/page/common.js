@@ -15,16 +15,21 @@ export function showToast(message) {
   toastTimer = setTimeout(() => (toast.hidden = true), TOAST_DURATION_MS);
 }
 
+export const removeNotice = (subject) => [...getElement('notices').children].find(({ dataset }) => dataset.subject === subject)?.remove();
+
 /**
  * Adds a message that stays until the fan dismisses it or a newer one has the same subject, and
  * announces it wherever the page is.
  */
-export function showNotice(message, subject = message) {
-  [...getElement('notices').children].find(({ dataset }) => dataset.subject === subject)?.remove();
+export function showNotice(message, subject = message, onDismiss = () => {}) {
+  removeNotice(subject);
   const notice = createFromTemplate('notice-template');
   notice.dataset.subject = subject;
   notice.querySelector('p').textContent = message;
-  notice.querySelector('button').onclick = () => notice.remove();
+  notice.querySelector('button').onclick = () => {
+    notice.remove();
+    onDismiss();
+  };
   getElement('notices').append(notice);
   showToast(message);
 }

@@ -9,6 +9,7 @@ import { initialiseSharing, renderFeedState } from './share.js';
 const POLL_INTERVAL_MS = 500;
 const OVERLAY_INTERVAL_MS = 100;
 const STALL_NOTICE_MS = 1000;
+const LOADING_NOTICE_MS = 300;
 const SLOW_MOTION_RATE = 0.25;
 const QUALITY_LABELS = {
   reduced: 'Lower quality',
@@ -67,7 +68,7 @@ const showLive = () => showReplay(null);
 /** Ends the replay if the venue no longer allows it, or else if there is a defaultReason. */
 async function checkReplay(defaultReason) {
   const checked = replay;
-  const reason = (await checked?.findEndReason().catch(() => null)) ?? defaultReason;
+  const reason = (await checked?.refreshStatus().catch(() => null)) ?? defaultReason;
   if (!reason || !checked || checked !== replay) return;
   showToast(reason);
   showLive();
@@ -85,7 +86,7 @@ function getLiveNotice() {
 }
 
 function renderOverlay() {
-  const replayNotice = player.hasPicture() ? '' : (FAILURE_NOTICES[state?.failure] ?? 'Loading the replay…');
+  const replayNotice = player.hasPicture() && player.getWaitingMs() < LOADING_NOTICE_MS ? '' : (FAILURE_NOTICES[state?.failure] ?? 'Loading the replay…');
   const notice = player.live ? getLiveNotice() : replayNotice;
   setText('notice', notice);
   setText('mode', player.live ? 'Live' : 'Replay');
@@ -126,7 +127,8 @@ async function refreshState() {
   if (restarted || (player.live && switched)) showLive();
   const watched = findSubscribed(previous);
   if (switched && player.live && watched?.name === chosenStream && state.stream !== chosenStream) {
-    showToast(`“${watched.title}” has ended.`);
+    const stopped = state.streams.some((camera) => camera.name === chosenStream && camera.stopped);
+    showToast(stopped ? `The venue has stopped “${watched.title}”.` : `“${watched.title}” has ended.`);
   }
   setText('role', state.failure ? 'No access' : state.head ? 'Relaying for your block' : 'Phone-to-phone');
   getElement('open-share').disabled = !state.sharing_available || state.failure !== null;

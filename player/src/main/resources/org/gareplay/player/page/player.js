@@ -30,10 +30,12 @@ export class Player {
   #replay = null;
   #lastTimeS = 0;
   #progressAtMs = -Infinity;
+  #waitingSinceMs = 0;
 
   constructor(video, onReplayError) {
     this.#video = video;
     this.#onReplayError = onReplayError;
+    ['seeking', 'waiting'].forEach((type) => video.addEventListener(type, () => (this.#waitingSinceMs = performance.now())));
     video.addEventListener('timeupdate', () => {
       if (video.currentTime > this.#lastTimeS) this.#progressAtMs = performance.now();
       this.#lastTimeS = video.currentTime;
@@ -100,6 +102,12 @@ export class Player {
   /** Returns for how long the playhead has not advanced; infinite before it first does. */
   getStalledMs() {
     return performance.now() - this.#progressAtMs;
+  }
+
+  /** Returns for how long the video at the playhead has been missing. */
+  getWaitingMs() {
+    const { seeking, paused, readyState } = this.#video;
+    return seeking || (!paused && readyState < HTMLMediaElement.HAVE_FUTURE_DATA) ? performance.now() - this.#waitingSinceMs : 0;
   }
 
   /** Returns how far the picture is behind the newest video that the browser has. */

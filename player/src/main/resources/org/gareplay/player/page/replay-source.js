@@ -3,6 +3,8 @@ import { callApi, showToast, waitMs } from './common.js';
 const LAST_SECONDS = 10;
 /** The origin's entry for a cut reaches the phone by radio, normally within a second. */
 const ENTRY_TIMEOUT_MS = 5000;
+/** After this long without the origin's answer, the phone's own copy plays. */
+const SAVE_TIMEOUT_MS = 3000;
 const ENTRY_POLL_MS = 100;
 const END_REASONS = {
   withdrawn: 'The venue withdrew this replay.',
@@ -21,10 +23,12 @@ export class ReplaySource {
   /** The directories whose withdrawal ends this replay. */
   #paths = [];
   #downloadPath = null;
+  #listed = false;
 
   static fromClip({ name, title, in_ms, duration_ms }) {
     const source = new ReplaySource();
     source.title = title || name;
+    source.#listed = true;
     source.#downloadPath = getClipPath(name);
     source.#paths.push(source.#downloadPath);
     source.description = Promise.resolve({ path: source.#downloadPath, in_ms, out_ms: in_ms + duration_ms });
@@ -39,9 +43,10 @@ export class ReplaySource {
     return source;
   }
 
-  /** Returns why the venue no longer allows this replay, if it does not. */
-  async findEndReason() {
+  /** Updates the title. Returns why the venue no longer allows this replay, if it does not. */
+  async refreshStatus() {
     const statuses = await Promise.all(this.#paths.map((path) => fetchStatus(path)));
+    if (this.#listed && statuses[0].title) this.title = statuses[0].title;
     return statuses.map(({ availability }) => END_REASONS[availability]).findLast(Boolean);
   }
 
@@ -57,7 +62,7 @@ export class ReplaySource {
     const copy = await callApi('POST', `recent?${new URLSearchParams({ stream, behind_ms: behindMs })}`);
     this.#paths.push(copy.path);
     const saving = canSave ? this.#saveCut(stream, copy.last_segment) : null;
-    const cut = copy.complete ? null : await this.#awaitEntry(await saving, copy.last_segment);
+    const cut = copy.complete ? null : await this.#awaitEntry(await Promise.race([saving, waitMs(SAVE_TIMEOUT_MS)]), copy.last_segment);
     if (cut) this.#downloadPath = cut.path;
     else if (!copy.complete) this.title = `Last ${Math.max(1, Math.round(copy.duration_ms / 1000))} s on this phone`;
     return cut ?? { path: copy.path, in_ms: 0, out_ms: copy.duration_ms };

@@ -10,10 +10,14 @@ const minBattery = getElement('min-battery');
 const maxData = getElement('max-data');
 const allThumbnails = getElement('all-thumbnails');
 
-/** The limits that the open dialog has last saved. */
+/** The limits that the open dialog has last sent, and those that the phone has last confirmed. */
 let limits;
+let confirmedLimits;
+/** Whether the fan has typed since the last save began. */
+let edited = false;
 let lastRequest = Promise.resolve();
 
+const storeLimits = (values) => localStorage.setItem(LIMITS_KEY, JSON.stringify(values));
 const showStatus = (text) => (getElement('settings-status').textContent = text);
 
 /** Returns the rule that the first invalid field breaks. */
@@ -32,22 +36,29 @@ async function saveLimits() {
   if (maxData.validity.valid) {
     limits.max_mobile_bytes = maxData.value ? Math.round(maxData.valueAsNumber * BYTES_PER_MB) : null;
   }
+  const sent = limits;
+  edited = false;
   showStatus('');
   try {
-    // Stored first, so that a phone that restarts during the request still receives the limits.
-    localStorage.setItem(LIMITS_KEY, JSON.stringify(limits));
-    await sendLimits(limits);
+    // Stored first, so that a page that closes during the request does not restore older limits.
+    storeLimits(sent);
+    await sendLimits(sent);
+    confirmedLimits = sent;
     const rule = findBrokenRule();
-    showStatus(rule ? `Not saved: ${rule}` : 'Saved');
+    if (!edited && sent === limits) showStatus(rule ? `Not saved: ${rule}` : 'Saved');
   } catch (error) {
+    if (sent !== limits) return; // A later save includes these values.
+    limits = confirmedLimits;
+    headDuty.checked = limits.head_duty_allowed;
     showStatus(`Not applied: ${error.message}`);
     if (!dialog.open) showNotice(`Your settings were not applied: ${error.message}`);
+    storeLimits(limits);
   }
 }
 
 async function openSettings() {
   await Promise.allSettled([lastRequest]);
-  limits = (await callApi('GET', 'state')).settings;
+  limits = confirmedLimits = (await callApi('GET', 'state')).settings;
   headDuty.checked = limits.head_duty_allowed;
   minBattery.value = Math.round(limits.min_battery_level * 100);
   maxData.value = limits.max_mobile_bytes === null ? '' : limits.max_mobile_bytes / BYTES_PER_MB;
@@ -71,6 +82,10 @@ export function initialiseSettings() {
     openSettings().catch(() => showToast('Settings are not available until the phone answers.'));
   dialog.onclose = reportInvalidField;
   headDuty.onchange = minBattery.onchange = maxData.onchange = saveLimits;
+  minBattery.oninput = maxData.oninput = () => {
+    edited = true;
+    showStatus('');
+  };
   allThumbnails.checked = localStorage.getItem(THUMBNAILS_KEY) === 'true';
   allThumbnails.onchange = () => localStorage.setItem(THUMBNAILS_KEY, allThumbnails.checked);
 }

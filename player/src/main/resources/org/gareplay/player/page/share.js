@@ -1,5 +1,5 @@
-import { callApi, getElement, setText, showNotice, waitMs } from './common.js';
-import { initialiseUploads, resetUploadStatus } from './uploads.js';
+import { callApi, getElement, removeNotice, setText, showNotice, waitMs } from './common.js';
+import { clearSentTitle, initialiseUploads, resetUploadStatus } from './uploads.js';
 
 const FEED_SLICE_MS = 500;
 /** With this many slices awaiting upload the video is no longer live, so a new recording starts. */
@@ -14,6 +14,10 @@ const STATUS_RECORDING_LOST = 412;
 const STATUS_FEED_ENDED = 410;
 /** Together these fit a phone's 0.5 Mbit/s uplink. */
 const FEED_BITRATES = { videoBitsPerSecond: 400_000, audioBitsPerSecond: 32_000 };
+
+/** The origin shortens a camera's title to this many bytes of UTF-8. */
+const MAX_FEED_TITLE_BYTES = 48;
+const FEED_SUBJECT = 'feed';
 
 /** The origin's latest description of the fan's own feed; null while the origin does not answer. */
 let feed = null;
@@ -97,12 +101,12 @@ async function runFeed(camera, path) {
       await postToFeed(`${path}/resume`, undefined, stopping.signal);
     }
   } catch (error) {
-    if (!stopping.signal.aborted) showNotice(`Your live video ended: ${error.message}`);
+    if (!stopping.signal.aborted) showNotice(`Your live video ended: ${error.message}`, FEED_SUBJECT);
   }
   closeCamera(camera);
   // The origin also ends an idle feed, so a failed request needs no retry.
   await callApi('DELETE', path).catch((error) => {
-    if (stopping.signal.aborted && error.status === STATUS_FEED_ENDED) showNotice(`Your live video ended: ${error.message}`);
+    if (stopping.signal.aborted && error.status === STATUS_FEED_ENDED) showNotice(`Your live video ended: ${error.message}`, FEED_SUBJECT);
   });
 }
 
@@ -115,16 +119,20 @@ async function startFeed() {
   let camera;
   getElement('start-feed').disabled = true;
   try {
+    const title = getTitle() || 'Fan camera';
+    const excess = title.slice(new TextEncoder().encodeInto(title, new Uint8Array(MAX_FEED_TITLE_BYTES)).read);
+    if (excess) throw new Error(`the title is ${[...excess].length} character(s) too long`);
     if (!navigator.mediaDevices) throw new Error('browsers allow the camera only on localhost');
     camera = await navigator.mediaDevices.getUserMedia({
       video: { facingMode: 'environment', width: 640, height: 360 },
       audio: true,
     });
-    const query = new URLSearchParams({ title: getTitle() || 'Fan camera' });
+    const query = new URLSearchParams({ title });
     feed = await callApi('POST', `origin/feeds?${query}`);
     renderFeedState([]);
     getElement('share').close();
-    getElement('share-title').value = '';
+    clearSentTitle(title);
+    removeNotice(FEED_SUBJECT);
     await runFeed(camera, `origin/feeds/${encodeURIComponent(feed.name)}`);
   } catch (error) {
     closeCamera(camera);

@@ -15,7 +15,10 @@ const DECISIONS = {
 /** The upload whose request this page is still waiting for. */
 let runningId = null;
 
-/** Each has an id and a title, and once the origin has stored it, a name. */
+/** The upload that the share sheet's status describes. */
+let describedId;
+
+/** Each has an id and a title, then a name from the origin, then a decision until the fan dismisses it. */
 const readPendingUploads = () => JSON.parse(localStorage.getItem(PENDING_KEY) ?? '[]');
 
 /** Replaces the stored upload with its successor, or removes it if that is null. */
@@ -27,7 +30,14 @@ function replacePendingUpload({ id, name }, successor) {
 /** Shows the result in the share sheet, or on the page if the fan has closed the sheet. */
 function reportResult(message, uploadId) {
   setText('share-status', message);
+  describedId = uploadId;
   if (!getElement('share').open) showNotice(message, uploadId);
+}
+
+/** Empties the title field, unless the fan has typed another title since sending `title`. */
+export function clearSentTitle(title) {
+  const field = getElement('share-title');
+  if (field.value.trim() === title) field.value = '';
 }
 
 function parseBody(text) {
@@ -49,7 +59,7 @@ function finishUpload(upload, { status, body, retry_after_s }) {
     reportResult(`“${upload.title}” was not shared: ${reason}`);
     return;
   }
-  getElement('share-title').value = '';
+  clearSentTitle(upload.title);
   reportResult(
     pending
       ? `“${upload.title}” was sent. It appears under Replays after the venue approves it.`
@@ -66,7 +76,7 @@ function uploadRecording(file, title) {
     return;
   }
   const upload = { id: crypto.getRandomValues(new Uint32Array(2)).join('-'), title };
-  runningId = upload.id;
+  runningId = describedId = upload.id;
   replacePendingUpload(upload, upload);
   const progress = getElement('share-progress');
   const request = new XMLHttpRequest();
@@ -114,22 +124,31 @@ async function fetchDecision(name) {
   }
 }
 
+/** The share sheet covers the page's notices, so it repeats the decision. */
+function showDecision(upload) {
+  showNotice(upload.decision, upload.id, () => replacePendingUpload(upload, null));
+  if (describedId === upload.id) setText('share-status', '');
+  setText('share-decisions', `${getElement('share-decisions').textContent} ${upload.decision}`.trim());
+}
+
 async function checkDecision(upload) {
   const describeDecision = DECISIONS[await fetchDecision(upload.name)];
   if (!describeDecision) return;
-  replacePendingUpload(upload, null);
-  showNotice(describeDecision(upload.title), upload.id);
+  const decided = { ...upload, decision: describeDecision(upload.title) };
+  replacePendingUpload(upload, decided);
+  showDecision(decided);
 }
 
 async function pollDecisions() {
   // Selected before any request, because the running upload may finish during one.
-  const uploads = readPendingUploads().filter(({ id }) => id !== runningId);
+  const uploads = readPendingUploads().filter(({ id, decision }) => id !== runningId && !decision);
   await Promise.all(uploads.map((upload) => (upload.name ? checkDecision(upload) : recoverResult(upload))));
   setTimeout(pollDecisions, DECISION_POLL_MS);
 }
 
 /** Clears the previous upload's result, unless an upload is running. */
 export function resetUploadStatus() {
+  setText('share-decisions', '');
   if (getElement('share-progress').hidden) setText('share-status', '');
 }
 
@@ -140,5 +159,6 @@ export function initialiseUploads(getTitle) {
     if (fileInput.files.length > 0) uploadRecording(fileInput.files[0], getTitle());
     fileInput.value = '';
   };
+  readPendingUploads().filter(({ decision }) => decision).forEach(showDecision);
   pollDecisions();
 }

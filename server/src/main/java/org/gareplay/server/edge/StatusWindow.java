@@ -2,6 +2,7 @@ package org.gareplay.server.edge;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.edge.EdgeStatus;
@@ -25,12 +26,18 @@ public final class StatusWindow {
   private static final long STARTUP_SAMPLE_COUNT =
       PlaybackLedger.REPORT_TIMEOUT_MS / SAMPLE_INTERVAL_MS;
 
+  /**
+   * A block takes a slow tower's queue for radio loss, and needs up to this long to unlearn that.
+   */
+  private static final long TOWER_RECOVERY_MS = 60_000;
+
   private record Sample(long timeMs, EdgeStatus status) {}
 
   private record PhoneSample(int phoneCount, long timedOutCount) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
   private final Deque<PhoneSample> phoneSamples = new ArrayDeque<>();
+  private final Map<Integer, Long> towerLimitedAtMsByBlock = new HashMap<>();
   private long sampleCount;
 
   /** Adds a sample; the window needs one about every second. */
@@ -40,6 +47,15 @@ public final class StatusWindow {
       samples.removeFirst();
     }
     sampleCount++;
+    towerLimitedAtMsByBlock.values().removeIf(atMs -> timeMs - atMs > TOWER_RECOVERY_MS);
+    for (EdgeStatus.Cluster cluster : status.clusters()) {
+      if (cluster.airtimeDemand() <= 1) {
+        towerLimitedAtMsByBlock.remove(cluster.block());
+      } else if (cluster.towerDemand() > cluster.airtimeDemand()
+          || (cluster.towerDemand() > 1 && towerLimitedAtMsByBlock.containsKey(cluster.block()))) {
+        towerLimitedAtMsByBlock.put(cluster.block(), timeMs);
+      }
+    }
     // The peak must not expire while its phones are lost, or the outage would end by itself.
     if (!measurePeak(status).isLost(countSectorPhones(status))) {
       phoneSamples.addLast(new PhoneSample(countSectorPhones(status), getTimedOutCount(status)));
@@ -53,6 +69,7 @@ public final class StatusWindow {
   void clearSamples() {
     samples.clear();
     phoneSamples.clear();
+    towerLimitedAtMsByBlock.clear();
     sampleCount = 0;
   }
 
@@ -69,6 +86,12 @@ public final class StatusWindow {
             .collect(
                 Collectors.toMap(
                     EdgeStatus.Cluster::block, EdgeStatus.Cluster::towerDemand, Math::max));
+    status.clusters().stream()
+        .filter(
+            cluster ->
+                towerLimitedAtMsByBlock.containsKey(cluster.block())
+                    && towerDemands.getOrDefault(cluster.block(), 0.0) <= 1)
+        .forEach(cluster -> towerDemands.put(cluster.block(), cluster.airtimeDemand()));
     return new RecentActivity(
         measureTowerMbps(current),
         measurePeak(status),

@@ -49,15 +49,24 @@ final class StreamPlanner {
     if (command instanceof Command.RemoveStream remove) {
       return removeStoppedStream(requestId, remove);
     }
+    if (command instanceof Command.SetStreamTitle retitle) {
+      return renameStream(requestId, retitle);
+    }
     SignedRecord record;
     if (command instanceof Command.SetStreamStopped stop) {
       record = stopStream(stop);
-    } else if (command instanceof Command.SetStreamTitle retitle) {
-      record = replaceStream(state.getStream(retitle.stream()).withTitle(retitle.title()));
     } else {
       record = rankStreams((Command.RankStreams) command);
     }
     return new Change(requestId, record, null);
+  }
+
+  /** A fan's camera is also listed as a clip, which gets the same title. */
+  private Change renameStream(long requestId, Command.SetStreamTitle command) {
+    Directory.Entry entry = state.getStream(command.stream()).withTitle(command.title());
+    Clip feed = findFeed(entry.name());
+    return new Change(
+        requestId, replaceStream(entry), feed == null ? null : feed.withTitle(entry.title()));
   }
 
   private SignedRecord stopStream(Command.SetStreamStopped command) {

@@ -200,6 +200,7 @@ paths:
       operationId: getPreview
       summary: Download a whole clip, or the latest 6 s of a fan's live feed.
       parameters:
+        - {name: trim_end, in: query, description: Omit a clip's frames after its out point., schema: {type: boolean, default: false}}
         - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
         "200": {$ref: "#/components/responses/Video"}

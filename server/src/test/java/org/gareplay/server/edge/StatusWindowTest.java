@@ -81,14 +81,26 @@ class StatusWindowTest {
 
   @Test
   void keepsASlowTowersDemandWhileTheEdgeProbesForMore() {
-    addSamples(0, 5, createBlockStatus(1.9));
-    EdgeStatus probing = createBlockStatus(0.6);
+    addSamples(0, 5, createBlockStatus(0.5, 1.9));
+    EdgeStatus probing = createBlockStatus(0.5, 0.6);
     addSamples(5, 15, probing);
     assertThat(window.measureActivity(15_000, probing).blocks().get(0).towerDemand())
         .isEqualTo(1.9);
     addSamples(15, 60, probing);
     assertThat(window.measureActivity(60_000, probing).blocks().get(0).towerDemand())
         .isEqualTo(0.6);
+  }
+
+  @Test
+  void attributesTheChannelsRecoveryToTheTowerForAMinute() {
+    addSamples(0, 5, createBlockStatus(1.5, 4));
+    EdgeStatus recovering = createBlockStatus(3, 0.3);
+    addSamples(5, 45, recovering);
+    assertThat(window.measureActivity(45_000, recovering).blocks().get(0).towerDemand())
+        .isGreaterThan(1);
+    addSamples(45, 70, recovering);
+    assertThat(window.measureActivity(70_000, recovering).blocks().get(0).towerDemand())
+        .isEqualTo(0.3);
   }
 
   private void addSamples(int startSecond, int endSecond, EdgeStatus status) {
@@ -102,8 +114,9 @@ class StatusWindowTest {
         0, 0, phoneCount, List.of(), List.of(), Map.of("sessions_timed_out", timedOutCount));
   }
 
-  private static EdgeStatus createBlockStatus(double towerDemand) {
-    var block = new EdgeStatus.Cluster(0, 24, List.of(), 18, 1.6, 0.5, towerDemand, Map.of());
+  private static EdgeStatus createBlockStatus(double airtimeDemand, double towerDemand) {
+    var block =
+        new EdgeStatus.Cluster(0, 24, List.of(), 18, 1.6, airtimeDemand, towerDemand, Map.of());
     return new EdgeStatus(0, 0, 24, List.of(), List.of(block), Map.of());
   }
 

@@ -50,6 +50,10 @@ public final class EmbeddedPhone {
     client.restoreSettings();
   }
 
+  void restoreClipRequests() {
+    client.restoreClipRequests();
+  }
+
   /** Returns a plugin whose phone also reports to the client's listeners. */
   ProtocolPlugin copyOutput(ProtocolPlugin plugin) {
     return new ProtocolPlugin() {

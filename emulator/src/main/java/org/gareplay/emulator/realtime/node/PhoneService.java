@@ -186,6 +186,7 @@ final class PhoneService implements NodeService {
                     output -> context.addEvent(new NodeEvent.Output(output.timeUs(), output))));
     if (embeddedPhone != null) {
       embeddedPhone.setDriver(slot.driver);
+      embeddedPhone.restoreClipRequests();
       embeddedPhone.restoreSettings();
     }
   }

@@ -12,6 +12,7 @@ const MIN_PREVIEW_KBPS = 700;
 const editor = getElement('editor');
 const windowEnd = getElement('window-end');
 let streamName;
+let openedAtMs;
 let controller = new AbortController();
 
 function setStatus(text) {
@@ -31,7 +32,8 @@ function listPeriods({ formats, duration_ms: durationMs }) {
 }
 
 async function fetchWindow(requestedEndMs, signal) {
-  const stream = (await fetchJson('origin/streams')).streams.find(({ name }) => name === streamName);
+  const { streams, archived } = await fetchJson('origin/streams');
+  const stream = [...streams, ...archived].find(({ name }) => name === streamName);
   signal.throwIfAborted();
   if (!stream) throw new Error(`the camera ${streamName} has been removed`);
   getElement('editor-heading').textContent = `Replay from ${stream.title}`;
@@ -69,6 +71,7 @@ async function showWindow(endMs, keepSelection = true) {
 /** Opens the editor on the latest minute of a camera. */
 export function openEditor(name) {
   streamName = name;
+  openedAtMs = Date.now();
   getElement('editor-heading').textContent = 'Replay';
   getElement('replay-title').value = '';
   getElement('pin-replay').checked = false;
@@ -80,7 +83,9 @@ async function publishReplay() {
   const { inMs, outMs } = getSelection();
   const title = getElement('replay-title').value.trim();
   const pinned = getElement('pin-replay').checked;
-  const clip = await (await sendRequest('POST', 'origin/clips', { stream: streamName, in_ms: inMs, out_ms: outMs, title })).json();
+  // Without a name, the origin would reuse an earlier replay of these points. A retry keeps the name.
+  const name = `replay-${openedAtMs.toString(36)}-${inMs}-${outMs}`;
+  const clip = await (await sendRequest('POST', 'origin/clips', { name, stream: streamName, in_ms: inMs, out_ms: outMs, title })).json();
   editor.close();
   try {
     if (pinned) await sendRequest('POST', `origin/clips/${encodeURIComponent(clip.name)}/pin`);

@@ -2,8 +2,8 @@ import { sendRequest } from './api.js';
 import { bindSubmission, getElement } from './elements.js';
 
 const RESULT_MESSAGES = {
-  revoked: 'The ticket is revoked. Its phone stops playing within a minute.',
-  already_revoked: 'The ticket was revoked before.',
+  revoked: 'The ticket is revoked. If a phone holds it, that phone stops playing within a minute.',
+  already_revoked: 'Already revoked. Nothing has changed.',
   invalid: 'This is not a ticket of this match. Nothing was revoked.',
 };
 

@@ -14,6 +14,9 @@ const inputs = { in: getElement('in-point'), out: getElement('out-point') };
 let range = { startMs: 0, endMs: 0, originMs: 0 };
 let stopAtMs = Infinity;
 
+/** The points that the operator has last set. They outlast a visit to another part of the timeline. */
+let markedSelection = null;
+
 const clampValue = (value, minimum, maximum) => Math.max(minimum, Math.min(maximum, value));
 const getPlayheadMs = () => range.originMs + 1000 * video.currentTime;
 const toPercent = (timeMs) => `${clampValue((100 * (timeMs - range.startMs)) / (range.endMs - range.startMs), 0, 100)}%`;
@@ -47,6 +50,7 @@ function setPoint(point, timeMs) {
     inputs.out.value = Math.max(timeMs, range.startMs + MIN_LENGTH_MS);
     inputs.in.value = Math.min(inputs.in.valueAsNumber, inputs.out.valueAsNumber - MIN_LENGTH_MS);
   }
+  markedSelection = getSelection();
   drawSelection();
 }
 
@@ -76,12 +80,12 @@ async function drawFilmStrip(blob, { startMs, endMs, originMs }, signal) {
 
 /** Shows the video of `newRange`. The selection stays if it lies inside and `keepSelection` is set. */
 export async function loadTimeline(blob, newRange, keepSelection, signal) {
-  const previous = getSelection();
+  const liesInside = (selection) => selection?.inMs >= newRange.startMs && selection.outMs <= newRange.endMs;
+  const kept = keepSelection && [markedSelection, getSelection()].find(liesInside);
   range = newRange;
   Object.values(inputs).forEach((input) => Object.assign(input, { min: range.startMs, max: range.endMs, step: STEP_MS }));
-  const kept = keepSelection && previous.inMs >= range.startMs && previous.outMs <= range.endMs;
-  inputs.in.value = kept ? previous.inMs : range.endMs - DEFAULT_LENGTH_MS;
-  inputs.out.value = kept ? previous.outMs : range.endMs;
+  inputs.in.value = kept ? kept.inMs : range.endMs - DEFAULT_LENGTH_MS;
+  inputs.out.value = kept ? kept.outMs : range.endMs;
   drawSelection();
   setVideoSource(video, blob);
   await waitForEvent(video, 'loadeddata', signal);
@@ -90,7 +94,10 @@ export async function loadTimeline(blob, newRange, keepSelection, signal) {
   drawFilmStrip(blob, range, signal).catch(() => {});
 }
 
-export const clearTimeline = () => setVideoSource(video, null);
+export function clearTimeline() {
+  markedSelection = null;
+  setVideoSource(video, null);
+}
 
 function followPlayhead() {
   if (!video.paused && getPlayheadMs() >= stopAtMs) seekVideo(stopAtMs);
