@@ -269,6 +269,14 @@ final class IngestService {
     return problem == null ? null : new OriginMessage.Refusal(token, false, problem);
   }
 
+  void onChunkProgress(Client client) {
+    for (PublisherSession session : sessionsByStream.values()) {
+      if (session.client.equals(client)) {
+        session.heardAtUs = time.getServedUs();
+      }
+    }
+  }
+
   void onChunk(Client client, OriginMessage.Chunk message) {
     PublisherSession session = sessionsByStream.get(message.stream());
     Directory.Entry stream = state.getDirectory().findStream(message.stream());

@@ -106,16 +106,25 @@ public final class Origin {
       if (answerHeartbeat(PeerMessageKind.FROM_PUBLISHER, client, probe.heartbeat(), bytes)) {
         ingest.onProbe(client, probe);
       }
-    } else if (message instanceof OriginMessage.Chunk chunk) {
-      if (time.isServing()) {
-        // On a slow link, probes wait behind chunks; this shows that the path works.
-        clients.sendMessage(
-            client, time.createReply(MatchClock.UNKNOWN, OriginMessage.CommitReceipt.NONE));
-        ingest.onChunk(client, chunk);
-      } else {
-        clients.forwardToLeader(PeerMessageKind.FROM_PUBLISHER, client, bytes);
-      }
+    } else if (message instanceof OriginMessage.Chunk chunk && confirmPath(client, bytes)) {
+      ingest.onChunk(client, chunk);
+    } else if (message instanceof OriginMessage.ChunkProgress && confirmPath(client, bytes)) {
+      ingest.onChunkProgress(client);
     }
+  }
+
+  /**
+   * Shows a publisher that its path works, because its probes wait behind chunks on a slow link.
+   * Returns false if the message is for another replica to answer.
+   */
+  private boolean confirmPath(Client client, byte[] message) {
+    if (!time.isServing()) {
+      clients.forwardToLeader(PeerMessageKind.FROM_PUBLISHER, client, message);
+      return false;
+    }
+    clients.sendMessage(
+        client, time.createReply(MatchClock.UNKNOWN, OriginMessage.CommitReceipt.NONE));
+    return true;
   }
 
   private void dispatchEdgeMessage(Client client, byte[] bytes) {

@@ -100,6 +100,7 @@ public sealed interface OriginMessage {
               readTime(in),
               in.readInt64(),
               CommitReceipt.readFrom(in));
+      case 13 -> new ChunkProgress();
       case 20 ->
           new ClipPage(
               in.readInt64(),
@@ -321,6 +322,14 @@ public sealed interface OriginMessage {
       writer.writeInt8(3).writeString(stream).writeInt64(publisherId).writeInt64(sequence);
       StreamFormats.writeFormat(writer.writeInt64(token).writeInt64(previousToken), format);
       writeChunk(writer.writeInt64(capturedAtMs).writeBoolean(endOfFeed), chunk);
+    }
+  }
+
+  /** Stands for a publisher's incomplete message. The replica that is receiving it creates this. */
+  record ChunkProgress() implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(13);
     }
   }
 

@@ -25,12 +25,14 @@ import org.gareplay.server.origin.MatchState;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginConfig;
 import org.gareplay.server.origin.OriginHost;
+import org.gareplay.server.origin.OriginMessage;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.origin.Upload;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.storage.StorageFormatException;
 import org.gareplay.server.transport.Connection;
 import org.gareplay.server.transport.MessageClient;
+import org.gareplay.server.transport.MessageHandler;
 import org.gareplay.server.transport.MessageServer;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.VenueFile;
@@ -96,8 +98,19 @@ public final class OriginReplica implements AutoCloseable {
             nodes.get(options.replicaId()).getMessageAddress(),
             options.keys(),
             EnumSet.of(Role.REPLICA, Role.PUBLISHER, Role.EDGE),
-            (connection, message) ->
-                runner.runEvent(nowUs -> dispatchMessage(nowUs, connection, message)));
+            new MessageHandler() {
+              @Override
+              public void onMessage(Connection connection, byte[] message) {
+                runner.runEvent(nowUs -> dispatchMessage(nowUs, connection, message));
+              }
+
+              @Override
+              public void onProgress(Connection connection) {
+                if (connection.getRole() == Role.PUBLISHER) {
+                  onMessage(connection, new OriginMessage.ChunkProgress().toBytes());
+                }
+              }
+            });
     for (int id = 0; id < nodes.size(); id++) {
       if (id != options.replicaId()) {
         dataLinks.put(id, connectToPeer(nodes.get(id)));

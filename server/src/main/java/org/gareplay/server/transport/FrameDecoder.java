@@ -18,6 +18,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     this.maxMessageBytes = maxMessageBytes;
   }
 
+  boolean hasPartialMessage() {
+    return actualReadableBytes() > 0;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (input.readableBytes() < Integer.BYTES) {

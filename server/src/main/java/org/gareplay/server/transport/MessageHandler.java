@@ -4,6 +4,9 @@ package org.gareplay.server.transport;
 public interface MessageHandler {
   void onMessage(Connection connection, byte[] message);
 
+  /** Reports, at most every 100 ms, that more bytes of an incomplete message have arrived. */
+  default void onProgress(Connection connection) {}
+
   /** Reports a closed connection, after its last message. */
   default void onClosed(Connection connection) {}
 }

@@ -105,6 +105,11 @@ public final class MessageServer implements AutoCloseable {
     }
 
     @Override
+    void onProgress(Connection connection) {
+      handler.onProgress(connection);
+    }
+
+    @Override
     void onClosed(@Nullable Connection connection, String reason) {
       if (connection != null) {
         connections.remove(connection.getId());

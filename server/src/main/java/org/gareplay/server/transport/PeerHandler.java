@@ -40,9 +40,11 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
 
   private static final int HEARTBEAT_INTERVAL_S = 1;
   private static final int READ_TIMEOUT_S = 10;
+  private static final long PROGRESS_INTERVAL_US = 100_000;
 
   private final FrameDecoder decoder = new FrameDecoder(MAX_HANDSHAKE_BYTES);
   private boolean handshakeReceived;
+  private long nextProgressUs;
   private @Nullable Connection connection;
   private String closeReason = "connection closed";
 
@@ -50,6 +52,9 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
   abstract @Nullable Connection onHandshake(Channel channel, String text);
 
   abstract void onMessage(Connection connection, byte[] message);
+
+  /** See {@link MessageHandler#onProgress}. */
+  void onProgress(Connection connection) {}
 
   /** Reports the end of the link; {@code connection} is null if the handshake did not succeed. */
   abstract void onClosed(@Nullable Connection connection, String reason);
@@ -88,6 +93,7 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, byte[] message) {
+    nextProgressUs = ServerClock.getNowUs() + PROGRESS_INTERVAL_US;
     if (!handshakeReceived) {
       handshakeReceived = true;
       connection = onHandshake(context.channel(), new String(message, StandardCharsets.UTF_8));
@@ -101,6 +107,14 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
         LoggerFactory.getLogger(PeerHandler.class).error("message handler failed", e);
         throw e;
       }
+    }
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    if (connection != null && decoder.hasPartialMessage() && ServerClock.getNowUs() >= nextProgressUs) {
+      nextProgressUs = ServerClock.getNowUs() + PROGRESS_INTERVAL_US;
+      onProgress(connection);
     }
   }
 

@@ -143,6 +143,20 @@ class StreamOwnershipTest extends ThreeReplicaFixture {
   }
 
   @Test
+  void shouldKeepAPublisherWhileItsChunkIsArriving() {
+    VirtualCluster.Node standby = cluster.addPublisher("live", 2000);
+    cluster.setIsolated(PUBLISHER, true);
+    byte[] progress = new OriginMessage.ChunkProgress().toBytes();
+    for (int count = 0; count < 30; count++) {
+      cluster.getOrigin(leaderId).onPublisherMessage(cluster.nowUs, PUBLISHER, progress);
+      cluster.advanceMs(100);
+    }
+    assertThat(standby.manifests).isEmpty();
+    cluster.advanceMs(1100);
+    assertThat(standby.manifests).isNotEmpty();
+  }
+
+  @Test
   void shouldAcceptAChunkThatTookSecondsWhileAnotherStreamPublishes() {
     cluster.addPublisher("side", 2000);
     cluster.advanceMs(190);
