@@ -112,7 +112,9 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
-    if (connection != null && decoder.hasPartialMessage() && ServerClock.getNowUs() >= nextProgressUs) {
+    if (connection != null
+        && decoder.hasPartialMessage()
+        && ServerClock.getNowUs() >= nextProgressUs) {
       nextProgressUs = ServerClock.getNowUs() + PROGRESS_INTERVAL_US;
       onProgress(connection);
     }

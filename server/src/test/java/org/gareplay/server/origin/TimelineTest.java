@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signed timeline, the deadlines that it promises, and the paths on which it reaches edges. */
 class TimelineTest extends ShortSegmentFixture {
@@ -169,6 +170,16 @@ class TimelineTest extends ShortSegmentFixture {
             .isEqualTo(manifest);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("The next leader cannot know whether a deadline was signed just before the crash")
+  void shouldKeepOneDeadlineIfAllReplicasCrashJustAfterAPublication() {
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.changedDeadlineCount).isZero();
   }
 
   private void setCut(int firstId, int secondId, boolean cut) {
