@@ -60,7 +60,7 @@ public final class Planner {
   private final Path directory;
   private final DoubleConsumer progressListener;
   private final RunBudget budget;
-  private final Map<Run, Double> completedCostByRun = new ConcurrentHashMap<>();
+  private final Map<String, Double> completedCostByRun = new ConcurrentHashMap<>();
 
   /** The runs that meet the target on only some seeds, with the number of those. */
   private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
@@ -193,8 +193,7 @@ public final class Planner {
                 SimulationOptions.PayloadMode.AUTO,
                 false,
                 null,
-                timeS ->
-                    reportProgress(run, seedCost * (seed - 1 + timeS / scenario.durationS()))));
+                timeS -> reportProgress(directoryName, seedCost * timeS / scenario.durationS())));
     return WidthResult.createResult(
         run,
         report.getNumber("tower_peak_mbps"),
@@ -204,8 +203,8 @@ public final class Planner {
         ground.isRepresentative(run.sampleSize()) ? new Range(1, 1) : WidthResult.SAMPLE_ERROR);
   }
 
-  private void reportProgress(Run run, double completedCost) {
-    completedCostByRun.put(run, completedCost);
+  private void reportProgress(String runName, double completedCost) {
+    completedCostByRun.put(runName, completedCost);
     progressListener.accept(
         completedCostByRun.values().stream().mapToDouble(Double::doubleValue).sum()
             / budget.getExpectedCost());

@@ -1,6 +1,7 @@
 package org.gareplay.emulator.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MatchDayTest {
   @TempDir private Path directory;
@@ -47,6 +49,22 @@ class MatchDayTest {
     // Nearly all phones serve as heads at some time, so the slots bound only the mean over seeds.
     assertThat(motionShares.getMin()).isGreaterThanOrEqualTo(0.3);
     assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.9);
+  }
+
+  @Test
+  @ExpectedToFail("A sample overstates the bitrate")
+  void sampleOnASmallTower_hasTheBitrateOfEverySeat() throws IOException {
+    assertThat(simulateSmallTower("layout.0.phones=10"))
+        .isCloseTo(simulateSmallTower("layout.0.phones=100"), withinPercentage(10));
+  }
+
+  private double simulateSmallTower(String phoneCountAssignment) throws IOException {
+    Scenario scenario =
+        createSample(
+            List.of(createBlock(0, 4), createBlock(8, 4), createBlock(16, 4)),
+            "tower.sector_mbps=10",
+            phoneCountAssignment);
+    return Simulation.runSimulation(scenario, directory.resolve("out"), 2).getNumber("played_mbps");
   }
 
   private Report simulateHeavyLoss(int seed) throws IOException {
