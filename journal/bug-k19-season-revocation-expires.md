@@ -4,5 +4,6 @@
 - **Symptom:** `match new` undid all revocations, and a restore silently undid later ones.
 - **Cause:** Revocations existed only in the match's log.
 - **Fix:** `match new` writes the revoked tokens to `carried-access`. Each replica submits its list, and serves no client before the log holds it. `match restore` names what a backup cannot know.
+- **Failed attempt:** At first, `--reset-access` skipped a directory that a plain `match new` had just prepared. A review found that.
 - **Test:** `TicketCommandTest.shouldCarryOnlyTokenRevocationsAndTheKeysRetirementIntoLaterMatches`, `CarriedAccessTest`.
 - **Cost:** A new file and a flag in log entries. Carried revocations count towards each match's 1,000,000. Older logs do not mark token revocations, so those must be repeated once.

@@ -115,18 +115,21 @@ class TicketCommandTest {
       assertThat(getStatusCode(tokens.get(1))).isEqualTo(200);
       assertThat(origin.getReplica().getStatus().keyIndex()).isOne();
     }
-    startNewMatch("--reset-access");
+    startNewMatch("--", "--reset-access");
     assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
     assertThat(origin.getReplica().getStatus().keyIndex()).isZero();
   }
 
-  private void startNewMatch(String option) throws Exception {
-    Path previous = origin.getReplica().getOptions().dataDirectory();
+  /** Runs {@code match new} once with each of {@code options}. */
+  private void startNewMatch(String... options) throws Exception {
+    Path data = origin.getReplica().getOptions().dataDirectory();
     stopOrigin();
-    // The names of retired directories must differ, also within one second.
-    Path data = Files.move(previous, directory.resolve("match-" + fileCount++));
-    assertThat(TestDeployment.runPlainCommand("match", "new", option, data.toString()).error())
-        .isEmpty();
+    for (String option : options) {
+      // The names of retired directories must differ, also within one second.
+      data = Files.move(data, directory.resolve("match-" + fileCount++));
+      assertThat(TestDeployment.runPlainCommand("match", "new", option, data.toString()).error())
+          .isEmpty();
+    }
     startOrigin(data.toString());
   }
 

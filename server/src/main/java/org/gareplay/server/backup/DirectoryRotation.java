@@ -39,8 +39,11 @@ public final class DirectoryRotation {
       for (Path directory : directories) {
         // A symbolic link keeps pointing to the disk that it selects.
         Path source = directory.toRealPath();
-        if (!sources.contains(source) && !isUnused(source)) {
-          checkDirectory(source);
+        boolean resetNeeded = accessReset && Files.exists(source.resolve(CarriedAccess.FILE_NAME));
+        if (!sources.contains(source) && (resetNeeded || !isUnused(source))) {
+          if (!resetNeeded) {
+            checkDirectory(source);
+          }
           resources.addResource(new FileDisk(source));
           Path target = Path.of(source + suffix);
           Path fresh = resources.addResource(new StagedPath(target)).getPath();

@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,7 +143,8 @@ class HttpServiceTest {
     try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       publicPort = reservation.getLocalPort();
     }
-    CountDownLatch blocked = new CountDownLatch(200);
+    AtomicInteger blockedCount = new AtomicInteger();
+    CountDownLatch exhausted = new CountDownLatch(1);
     CountDownLatch released = new CountDownLatch(1);
     List<Socket> sockets = Stream.generate(Socket::new).limit(300).toList();
     try (HttpService plain =
@@ -151,7 +154,15 @@ class HttpServiceTest {
           .get(
               "/",
               context -> {
-                blocked.countDown();
+                QueuedThreadPool pool =
+                    (QueuedThreadPool)
+                        ServletContextRequest.getServletContextRequest(context.req())
+                            .getConnectionMetaData()
+                            .getConnector()
+                            .getExecutor();
+                if (blockedCount.incrementAndGet() == pool.getMaxAvailableThreads()) {
+                  exhausted.countDown();
+                }
                 released.await();
               });
       plain.start();
@@ -159,7 +170,7 @@ class HttpServiceTest {
         for (Socket socket : sockets) {
           startRequest(socket, publicPort);
         }
-        assertThat(blocked.await(60, TimeUnit.SECONDS)).isTrue();
+        assertThat(exhausted.await(60, TimeUnit.SECONDS)).isTrue();
         HttpRequest request =
             HttpRequest.newBuilder(
                     new Address(Address.LOOPBACK_HOST, plain.getPort())
