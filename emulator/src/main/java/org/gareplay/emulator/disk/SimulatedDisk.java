@@ -41,7 +41,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, Extent> durableFiles = new TreeMap<>();
   private final Set<String> modifiedNames = new TreeSet<>();
   private final Map<String, Optional<Extent>> syncingFiles = new TreeMap<>();
-  private final Set<String> unreadableNames = new TreeSet<>();
+  private final Map<String, Long> unreadableOffsets = new TreeMap<>();
 
   /** The extents of failed syncs, which only the page cache holds. */
   private final List<Extent> unwrittenExtents = new ArrayList<>();
@@ -115,8 +115,13 @@ public final class SimulatedDisk implements Disk {
 
   /** Makes every read of the file fail until it is deleted or replaced. */
   public void failReads(String name) {
-    unreadableNames.add(name);
-  }
+    failReads(name, 0);
+}
+
+/** Like {@link #failReads(String)}, for the bytes from {@code offset} on. */
+public void failReads(String name, long offset) {
+unreadableOffsets.put(name, offset);
+}
 
   public void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
@@ -138,7 +143,7 @@ public final class SimulatedDisk implements Disk {
     Objects.checkFromIndexSize(offset, length, getSize(name));
     byte[] bytes = new byte[length];
     try {
-      if (unreadableNames.contains(name)) {
+      if (offset + length > unreadableOffsets.getOrDefault(name, Long.MAX_VALUE)) {
         throw new IOException("Input/output error");
       }
       for (Extent extent = files.get(name);
@@ -205,15 +210,13 @@ public final class SimulatedDisk implements Disk {
     if (syncingFiles.remove(name) != null || modified) {
       modifiedNames.add(newName);
     }
-    unreadableNames.remove(newName);
-    if (unreadableNames.remove(name)) {
-      unreadableNames.add(newName);
-    }
+    Long unreadableOffset = unreadableOffsets.remove(name);
+unreadableOffsets.compute(newName, (key, previous) -> unreadableOffset);
   }
 
   @Override
   public void deleteFile(String name) {
-    unreadableNames.remove(name);
+    unreadableOffsets.remove(name);
     freeBytes += getSize(name);
     files.remove(name);
     modifiedNames.add(name);

@@ -127,8 +127,8 @@ public final class Backups {
   }
 
   private static boolean isComplete(Collection<StoredMatch> matches) throws IOException {
-    if (matches.stream().map(Backups::formatMatchId).distinct().count() > 1) {
-      throw new IOException("the data directories hold different matches");
+    if (matches.stream().map(StoredMatch::getRunningId).distinct().count() > 1) {
+      throw new IOException("the data directories hold different matches or restores");
     }
     if (matches.stream().anyMatch(StoredMatch::isOutdated)) {
       return false;

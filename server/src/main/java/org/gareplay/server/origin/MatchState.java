@@ -88,7 +88,7 @@ public final class MatchState {
     if (directoryRecord == null || directory.matchId() != getDirectory().matchId()) {
       signer.startMatch(record);
       signedManifests.clear();
-      log.markRestoreApplied(requestId, directory.matchId());
+      log.markRestoreApplied(requestId);
     }
     if (directoryRecord == null) {
       matchId = directory.matchId();

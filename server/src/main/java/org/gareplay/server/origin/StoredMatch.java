@@ -47,7 +47,12 @@ public final class StoredMatch {
     return order > 0 || (order == 0 && stored.entryCount() > other.stored.entryCount());
   }
 
-  public MatchState getState() {
+  /** Returns an id that differs between matches, and between restores of one match. */
+public long getRunningId() {
+return stored.runningId();
+}
+
+public MatchState getState() {
     return state;
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.server.replication;
 
+import java.util.Comparator;
 import io.microraft.model.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,31 +17,37 @@ final class DamagedLog {
   /** The term of each run of entries, by its first index. */
   private final NavigableMap<Long, Integer> termsByIndex = new TreeMap<>();
 
-  private LogReader.@Nullable State state;
+  private final boolean endUnreadable;
+private LogReader.@Nullable State state;
   private LogPosition committed = LogPosition.START;
   private LogPosition end = LogPosition.START;
 
   DamagedLog(Disk disk, String name) {
     LogReader reader = new LogReader(disk, name);
-    LogReader.LogRecord record;
+    long lastEntryOffset = 0;
+LogReader.LogRecord record;
     while ((record = reader.readNextRecord()) != null) {
       switch (record.type()) {
         case LogReader.STATE_RECORD -> state = LogReader.State.readFrom(record.fields());
-        case LogReader.ENTRY_RECORD -> addEntry(RaftCodec.readEntry(record.fields()));
+        case LogReader.ENTRY_RECORD -> {
+addEntry(RaftCodec.readEntry(record.fields()));
+lastEntryOffset = record.offset();
+}
         case LogReader.COMMIT_RECORD -> addCommit(RaftCodec.readIndex(record.fields()));
         default -> {}
-      }
-    }
+}
+}
+endUnreadable = reader.getUnreadableEnd() > lastEntryOffset;
   }
 
   static List<DamagedLog> readQuarantinedLogs(Disk disk) {
     return listLogFiles(disk).stream().skip(1).map(name -> new DamagedLog(disk, name)).toList();
   }
 
-  /** Returns the name of the log, and then those of the quarantined ones. */
+  /** Returns the name of the log, and then those of the quarantined ones, newest first. */
   static List<String> listLogFiles(Disk disk) {
     List<String> names = new ArrayList<>(List.of(LogStore.FILE_NAME));
-    disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).forEach(names::add);
+    disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).sorted(Comparator.comparingInt(String::length).thenComparing(name -> name).reversed()).forEach(names::add);
     return names;
   }
 
@@ -86,5 +93,17 @@ final class DamagedLog {
 
   LogDamage getDamage() {
     return new LogDamage(committed, end);
+  }
+
+/** Returns whether unreadable pages may hide entries after the last valid one. */
+  boolean isEndUnreadable() {
+    return endUnreadable;
+  }
+
+  /** Like {@link #getDamage}, but no log of the same term reaches an unreadable end. */
+  LogDamage getPossibleDamage() {
+    return endUnreadable
+        ? new LogDamage(committed, new LogPosition(end.term(), RaftDriver.LOG_CAPACITY))
+        : getDamage();
   }
 }

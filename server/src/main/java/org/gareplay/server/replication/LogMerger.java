@@ -1,5 +1,6 @@
 package org.gareplay.server.replication;
 
+import java.util.List;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,26 +39,32 @@ public final class LogMerger {
   /** Reads the log and the quarantined logs of a stopped replica. */
   public void addDirectory(Disk disk) {
     outdated |= DirectoryMarkers.isOutdated(disk);
-    for (String name : DamagedLog.listLogFiles(disk)) {
+    boolean superseded = false;
+for (String name : DamagedLog.listLogFiles(disk)) {
       DamagedLog log = new DamagedLog(disk, name);
       damage = damage.mergeWith(log.getDamage());
       if (log.getDataSetId() != 0) {
-        addState(Objects.requireNonNull(log.getState()));
+        LogReader.State last = Objects.requireNonNull(log.getState());
+        addState(last);
+        // Only the newest trusted log shows all that the replica has confirmed.
+        if (last.trusted() && !log.isEndUnreadable() && !superseded) {
+          trustedReplicaIds.add(last.replicaId());
+        }
+        superseded |= last.trusted();
       }
-      addEntries(disk, name);
-    }
-  }
+      superseded |= log.isEndUnreadable();
+addEntries(disk, name);
+}
+}
 
   private void addState(LogReader.State next) {
-    if (state != null && state.dataSetId() != next.dataSetId()) {
-      throw new StorageFormatException("the data directories hold different matches");
+    if (state != null && state.getRunningId() != next.getRunningId()) {
+      throw new StorageFormatException("the data directories hold different matches or restores");
     }
     if (state == null || next.term() > state.term()) {
       state = next;
     }
-    if (next.trusted()) {
-      trustedReplicaIds.add(next.replicaId());
-    }
+    
   }
 
   private void addEntries(Disk disk, String name) {
@@ -108,7 +115,7 @@ public final class LogMerger {
             state.replicaId(),
             state.dataSetId(),
             /* trusted= */ true,
-            state.incarnationId());
+            state.restoreId());
     try (OutputStream output =
         new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
       long size =

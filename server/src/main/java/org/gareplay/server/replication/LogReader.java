@@ -29,7 +29,7 @@ final class LogReader {
    */
   record LogRecord(long offset, int frameBytes, long durableBytes, int type, WireReader fields) {}
 
-  /** The fields of a state record. Those of 1b9a51d0 end before {@code incarnationId}. */
+  /** The fields of a state record. Those of 1b9a51d0 end before {@code restoreId}. */
   record State(
       int replicaId,
       int replicaCount,
@@ -37,7 +37,7 @@ final class LogReader {
       int votedId,
       long dataSetId,
       boolean trusted,
-      long incarnationId) {
+      long restoreId) {
     static State readFrom(WireReader in) {
       return new State(
           in.readUint8(),
@@ -49,14 +49,17 @@ final class LogReader {
           in.getRemaining() == 0 ? 0 : in.readInt64());
     }
 
-    /** Returns the id that {@code match new} retires, or 0 before the match has begun. */
+    /**
+     * Identifies one history of a match: each restore starts another, whose terms and indexes are
+     * not comparable. Returns 0 before the match has begun.
+     */
     long getRunningId() {
-      return incarnationId != 0 ? incarnationId : dataSetId;
+      return dataSetId == 0 ? 0 : dataSetId ^ restoreId;
     }
 
-    WireWriter writeTo(WireWriter out) {
+WireWriter writeTo(WireWriter out) {
       out.writeInt8(replicaId).writeInt8(replicaCount).writeInt32(term).writeInt8(votedId);
-      return out.writeInt64(dataSetId).writeBoolean(trusted).writeInt64(incarnationId);
+      return out.writeInt64(dataSetId).writeBoolean(trusted).writeInt64(restoreId);
     }
   }
 
@@ -66,7 +69,7 @@ final class LogReader {
   private byte[] window = new byte[0];
   private long windowStart;
   private long offset;
-  private boolean readFailed;
+  private long unreadableEnd;
 
   LogReader(Disk disk, String name) {
     this.disk = disk;
@@ -90,12 +93,12 @@ final class LogReader {
     return null;
   }
 
-  /** Returns whether a part of the file was unreadable. */
-  boolean hasReadFailed() {
-    return readFailed;
-  }
+  /** Returns the end of the last unreadable range so far, or 0. */
+long getUnreadableEnd() {
+return unreadableEnd;
+}
 
-  /**
+/**
    * Returns zeros for unreadable pages. A file that cannot be opened is not damaged, and throws.
    */
   private byte[] readRange(long start, int length) {
@@ -106,7 +109,7 @@ final class LogReader {
         throw e;
       }
       if (length <= PAGE_BYTES) {
-        readFailed = true;
+        unreadableEnd = start + length;
         return new byte[length];
       }
       int half = length / 2;

@@ -58,7 +58,7 @@ final class LogStore implements RaftStore {
   private int term;
   private int votedReplicaId = -1;
   private long dataSetId;
-  private long incarnationId;
+  private long restoreId;
   private boolean trusted;
   private boolean loadedSealed;
   private LogDamage damage = LogDamage.NONE;
@@ -78,6 +78,10 @@ final class LogStore implements RaftStore {
     } catch (MalformedMessageException e) {
       throw new StorageFormatException(
           "origin log has a malformed record at byte " + writtenBytes + ": " + e.getMessage());
+    }
+    long markedRestoreId = DirectoryMarkers.readRestoreId(disk);
+    if (markedRestoreId != 0) {
+      restoreId = markedRestoreId;
     }
     trusted |= config.replicaCount() == 1;
     loadedBytes = writtenBytes;
@@ -101,7 +105,7 @@ final class LogStore implements RaftStore {
         loadRecord(record);
       }
     }
-    if (reader.hasReadFailed() || (writtenBytes == 0 && hasSegmentFiles())) {
+    if (reader.getUnreadableEnd() > 0 || (writtenBytes == 0 && hasSegmentFiles())) {
       return false;
     }
     if (provenBytes < writtenBytes) {
@@ -145,7 +149,7 @@ final class LogStore implements RaftStore {
     votedReplicaId = state.votedId();
     dataSetId = state.dataSetId();
     trusted = state.trusted();
-    incarnationId = state.incarnationId();
+    restoreId = state.restoreId();
   }
 
   private void quarantineDamagedLog() {
@@ -165,7 +169,8 @@ final class LogStore implements RaftStore {
     exclusions.truncateFrom(1);
     commitIndex = 0;
     writtenBytes = 0;
-    trusted = false;
+dataSetId = 0;
+trusted = false;
   }
 
   private void loadDamage() {
@@ -173,11 +178,13 @@ final class LogStore implements RaftStore {
       damage = LogDamage.MISSING_LOG;
     }
     for (DamagedLog log : DamagedLog.readQuarantinedLogs(disk)) {
-      if (dataSetId == 0) {
-        dataSetId = log.getDataSetId();
+      LogReader.State state = log.getState();
+      if (dataSetId == 0 && state != null) {
+        dataSetId = state.dataSetId();
+        restoreId = state.restoreId();
       }
       if (log.getDataSetId() == 0 || log.getDataSetId() == dataSetId) {
-        damage = damage.mergeWith(log.getDamage());
+        damage = damage.mergeWith(log.getPossibleDamage());
       }
     }
   }
@@ -258,7 +265,7 @@ final class LogStore implements RaftStore {
         votedReplicaId,
         dataSetId,
         trusted,
-        incarnationId);
+        restoreId);
   }
 
   boolean isDurable() {
@@ -411,14 +418,16 @@ final class LogStore implements RaftStore {
     }
   }
 
-  void setIncarnationId(long newIncarnationId) {
-    if (getState().getRunningId() != newIncarnationId) {
-      incarnationId = newIncarnationId;
+  /** Returns whether the leader has this log's history. A log without a match adopts that. */
+  boolean acceptRestoreId(long leaderRestoreId) {
+    if (dataSetId == 0 && restoreId != leaderRestoreId) {
+      restoreId = leaderRestoreId;
       writeState();
     }
+    return restoreId == leaderRestoreId;
   }
 
-  /** Returns false from the evidence that this replica lost data until it has caught up. */
+/** Returns false from the evidence that this replica lost data until it has caught up. */
   boolean isTrusted() {
     return trusted;
   }

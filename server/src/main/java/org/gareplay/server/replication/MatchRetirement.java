@@ -8,15 +8,14 @@ import org.gareplay.server.storage.Disk;
  * Decides which peers hold a match that this replica must ignore.
  *
  * <p>After {@code match new}, a peer's match may be the retired one, any older one, or one that
- * began since. The replica copies it only if it was restored, or if it was never retired here and
- * either runs or succeeded the same retired match. Each restore gives a match a new id to retire.
- */
+ * began since. The replica copies it only if it was never retired here, and either runs, was just restored, or succeeded the same retired match. Each restore counts as another match.
+*/
 final class MatchRetirement {
   private final Disk disk;
   private final LogStore store;
   private final List<Long> retiredIds;
   private boolean awaitingNewMatch;
-  private long acceptedDataSetId;
+  private long acceptedId;
 
   MatchRetirement(Disk disk, LogStore store) {
     this.disk = disk;
@@ -32,19 +31,21 @@ final class MatchRetirement {
 
   /** Returns whether this replica must ignore the sender of {@code status}. */
   boolean checkForeign(PeerStatus status) {
-    long dataSetId = status.dataSetId();
-    if (dataSetId == 0 || store.getDataSetId() != 0) {
-      return dataSetId != 0 && dataSetId != store.getDataSetId();
+    long runningId = status.runningId();
+    if (runningId == 0 || store.getDataSetId() != 0) {
+      return runningId != 0 && runningId != store.getState().getRunningId();
     }
     boolean current =
-        status.flags().contains(Flag.CAUGHT_UP) || status.retiredId() == getLastRetiredId();
-    if (status.flags().contains(Flag.RESTORED) || (current && !isRetired(status))) {
-      acceptedDataSetId = dataSetId;
+        status.flags().contains(Flag.RESTORED)
+            || status.flags().contains(Flag.CAUGHT_UP)
+            || status.retiredId() == getLastRetiredId();
+    if (current && !isRetired(status)) {
+      acceptedId = runningId;
     }
-    return awaitingNewMatch && dataSetId != acceptedDataSetId;
+    return awaitingNewMatch && runningId != acceptedId;
   }
 
-  /** Returns whether this replica waits for a successor of the sender's match. */
+/** Returns whether this replica waits for a successor of the sender's match. */
   boolean isRetired(PeerStatus status) {
     return awaitingNewMatch && store.getDataSetId() == 0 && retiredIds.contains(status.runningId());
   }

@@ -222,7 +222,10 @@ final class RaftDriver implements Transport, StateMachine {
     long senderCommitIndex = RaftCodec.readIndex(reader);
     RaftMessage message = RaftCodec.readMessage(reader, new ReplicaEndpoint(replicaId));
     if (message instanceof AppendEntriesRequest request) {
-      checkLeaderLog(request, reader.readInt32());
+      if (!store.acceptRestoreId(reader.readInt64())) {
+return;
+}
+checkLeaderLog(request, reader.readInt32());
       leaderCommitIndex = senderCommitIndex;
       onAppendRequest(request);
     } else if (message instanceof AppendEntriesFailureResponse response) {
@@ -418,7 +421,8 @@ final class RaftDriver implements Transport, StateMachine {
     writer.writeInt32(store.getEntries().size()).writeInt32((int) store.getCommitIndex());
     RaftCodec.writeMessage(writer, message, store);
     if (message instanceof AppendEntriesRequest request) {
-      writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
+      writer.writeInt64(store.getState().restoreId());
+writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
     }
     return writer.toByteArray();
   }

@@ -67,7 +67,7 @@ final class ReplicaProblems {
     if (!foreignIds.isEmpty()) {
       return "; replicas "
           + foreignIds
-          + " hold another match or wait for a new one: stop those that hold the old one, run"
+          + " hold another match or restore, or wait for a new one: stop those that hold the old one, run"
           + " 'gareplay match new' on their data directories, and start them again; a replica"
           + " that missed the start of the current match needs an empty directory instead";
     }

@@ -57,7 +57,6 @@ public final class ReplicatedLog {
   private boolean stopped;
   private boolean sealed;
   private boolean outdated;
-  private long appliedIncarnationId;
   private long nextWaitWarningUs;
 
   /** Whether the replica has once had every file that a reachable peer has. */
@@ -200,9 +199,6 @@ public final class ReplicatedLog {
       if (appliedIndex > 0) {
         peers.markCaughtUp();
       }
-    }
-    if (peers.isCaughtUp() && appliedIncarnationId != 0) {
-      store.setIncarnationId(appliedIncarnationId);
     }
     if (peers.isCaughtUp() && !filesRepaired) {
       filesRepaired = blobs.isRepaired() || context.getConfig().replicaCount() == 1;
@@ -357,10 +353,8 @@ public final class ReplicatedLog {
     return peers.findPendingRestoreId();
   }
 
-  /** {@code incarnationId} is the id under which the match runs from the applied entry on. */
-  public void markRestoreApplied(long restoreId, long incarnationId) {
-    appliedIncarnationId = incarnationId;
-    peers.markRestoreApplied(restoreId);
+  public void markRestoreApplied(long restoreId) {
+peers.markRestoreApplied(restoreId);
   }
 
   public void sendPeerMessage(int replicaId, Consumer<WireWriter> messageWriter) {

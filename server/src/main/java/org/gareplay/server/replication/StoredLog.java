@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The log of a stopped replica, opened without peers. It includes the entries that the replica did
  * not know to be committed, because some of them may have been acknowledged.
  *
+ * @param runningId differs between matches, and between restores of one match
  * @param complete whether the log provably holds every entry that was committed while it was in use
  * @param outdated whether a client has proved that the log lacks committed entries
  * @param blobsByIndex the blob of each entry that has one
@@ -28,6 +29,7 @@ public record StoredLog(
     ReplicatedLog log,
     int entryCount,
     int lastTerm,
+long runningId,
     boolean complete,
     boolean outdated,
     SortedMap<Integer, BlobId> blobsByIndex) {
@@ -62,6 +64,7 @@ public record StoredLog(
         new ReplicatedLog(context),
         entryCount,
         store.getLastPosition().term(),
+store.getState().getRunningId(),
         complete,
         DirectoryMarkers.isOutdated(disk),
         blobsByIndex);

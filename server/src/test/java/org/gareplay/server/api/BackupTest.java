@@ -259,6 +259,16 @@ class BackupTest {
   }
 
   @Test
+  void shouldRefuseDirectoriesFromBeforeAndAfterARestore() throws IOException {
+    backups.createBackup(sources, backup);
+    Path restored = directory.resolve("restored");
+    backups.restoreBackup(backup, restored);
+    List<Path> mixed = List.of(restored, directory.resolve("origin-0"));
+    assertThatThrownBy(() -> backups.createBackup(mixed, directory.resolve("copy")))
+        .hasMessageContaining("different matches");
+  }
+
+  @Test
   void shouldKeepTheMarkerIfTheRestoreFails() throws IOException {
     backups.createBackup(sources, backup);
     rotateOrigins(".old");

@@ -1,5 +1,7 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.replication.LogMerger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +95,23 @@ class DamagedLogTest extends ThreeReplicaFixture {
     cluster.crashNode(followerId);
     cluster.nodes.get(followerId).disk.failReads("log");
     assertKeepsEverySegment(followerId);
+  }
+
+  @Test
+  void shouldAssumeCommitsInTheUnreadableEndOfALog() {
+    long sharedBytes = cluster.nodes.get(lostId).disk.getSize("log");
+    loseReplica();
+    for (int id : List.of(leaderId, followerId)) {
+      cluster.nodes.get(id).disk.failReads("log", sharedBytes - 2000);
+    }
+    LogMerger merger = new LogMerger();
+    cluster.nodes.subList(0, 3).forEach(node -> merger.addDirectory(node.disk));
+    assertThat(merger.isComplete()).isFalse();
+
+    restartAllReplicas();
+    cluster.restartNode(VirtualCluster.PUBLISHER, StartMode.NORMAL);
+    cluster.restartNode(VirtualCluster.EDGE, StartMode.NORMAL);
+    cluster.assertPublishesNothing();
   }
 
   private void damageLog(int id, int offset) {

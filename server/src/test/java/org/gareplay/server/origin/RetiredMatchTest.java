@@ -77,9 +77,40 @@ class RetiredMatchTest extends ThreeReplicaFixture {
       assertThat(cluster.getProblem(lostId)).isNull();
     }
 
-    startForNewMatch(lostId, getMatchId());
+    startForNewMatch(lostId, retiredId ^ 1);
     cluster.advanceMs(200);
     cluster.assertPublishesNothing();
+  }
+
+  /** The abandoned log has the higher term. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldIgnoreAHostThatMissedTheRestore(boolean restoredMatchHasRun) {
+    SimulatedDisk backup = cluster.copyDisk(leaderId);
+    backup.appendBytes("restored", new byte[] {1});
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      restartAllReplicas();
+      cluster.advanceMs(1000);
+    }
+    SimulatedDisk abandoned = cluster.copyDisk(lostId);
+    startForNewMatch(followerId, getMatchId());
+    cluster.published.clear();
+    cluster.replaceDisk(leaderId, backup);
+    cluster.startNode(leaderId);
+    if (restoredMatchHasRun) {
+      cluster.replaceDisk(lostId, new SimulatedDisk());
+      cluster.startNode(lostId);
+      cluster.advanceMs(3000);
+      cluster.crashNode(leaderId);
+      cluster.corruptFile(leaderId, "log", 2000);
+      cluster.startNode(leaderId);
+      cluster.advanceMs(3000);
+      assertThat(cluster.getProblem(leaderId)).isNull();
+    }
+    cluster.replaceDisk(lostId, abandoned);
+    restartAllReplicas();
+    cluster.assertPublishesNothing();
+    assertThat(cluster.getProblem(leaderId)).contains("[" + lostId + "] hold another match");
   }
 
   private long getMatchId() {
