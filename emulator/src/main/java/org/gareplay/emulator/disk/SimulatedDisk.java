@@ -116,12 +116,12 @@ public final class SimulatedDisk implements Disk {
   /** Makes every read of the file fail until it is deleted or replaced. */
   public void failReads(String name) {
     failReads(name, 0);
-}
+  }
 
-/** Like {@link #failReads(String)}, for the bytes from {@code offset} on. */
-public void failReads(String name, long offset) {
-unreadableOffsets.put(name, offset);
-}
+  /** Like {@link #failReads(String)}, for the bytes from {@code offset} on. */
+  public void failReads(String name, long offset) {
+    unreadableOffsets.put(name, offset);
+  }
 
   public void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
@@ -211,7 +211,7 @@ unreadableOffsets.put(name, offset);
       modifiedNames.add(newName);
     }
     Long unreadableOffset = unreadableOffsets.remove(name);
-unreadableOffsets.compute(newName, (key, previous) -> unreadableOffset);
+    unreadableOffsets.compute(newName, (key, previous) -> unreadableOffset);
   }
 
   @Override

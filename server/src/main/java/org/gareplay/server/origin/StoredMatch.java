@@ -48,11 +48,11 @@ public final class StoredMatch {
   }
 
   /** Returns an id that differs between matches, and between restores of one match. */
-public long getRunningId() {
-return stored.runningId();
-}
+  public long getRunningId() {
+    return stored.runningId();
+  }
 
-public MatchState getState() {
+  public MatchState getState() {
     return state;
   }
 

@@ -1,8 +1,8 @@
 package org.gareplay.server.replication;
 
-import java.util.Comparator;
 import io.microraft.model.log.LogEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,26 +18,26 @@ final class DamagedLog {
   private final NavigableMap<Long, Integer> termsByIndex = new TreeMap<>();
 
   private final boolean endUnreadable;
-private LogReader.@Nullable State state;
+  private LogReader.@Nullable State state;
   private LogPosition committed = LogPosition.START;
   private LogPosition end = LogPosition.START;
 
   DamagedLog(Disk disk, String name) {
     LogReader reader = new LogReader(disk, name);
     long lastEntryOffset = 0;
-LogReader.LogRecord record;
+    LogReader.LogRecord record;
     while ((record = reader.readNextRecord()) != null) {
       switch (record.type()) {
         case LogReader.STATE_RECORD -> state = LogReader.State.readFrom(record.fields());
         case LogReader.ENTRY_RECORD -> {
-addEntry(RaftCodec.readEntry(record.fields()));
-lastEntryOffset = record.offset();
-}
+          addEntry(RaftCodec.readEntry(record.fields()));
+          lastEntryOffset = record.offset();
+        }
         case LogReader.COMMIT_RECORD -> addCommit(RaftCodec.readIndex(record.fields()));
         default -> {}
-}
-}
-endUnreadable = reader.getUnreadableEnd() > lastEntryOffset;
+      }
+    }
+    endUnreadable = reader.getUnreadableEnd() > lastEntryOffset;
   }
 
   static List<DamagedLog> readQuarantinedLogs(Disk disk) {
@@ -47,7 +47,10 @@ endUnreadable = reader.getUnreadableEnd() > lastEntryOffset;
   /** Returns the name of the log, and then those of the quarantined ones, newest first. */
   static List<String> listLogFiles(Disk disk) {
     List<String> names = new ArrayList<>(List.of(LogStore.FILE_NAME));
-    disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).sorted(Comparator.comparingInt(String::length).thenComparing(name -> name).reversed()).forEach(names::add);
+    disk.listFiles().stream()
+        .filter(name -> name.startsWith(FILE_PREFIX))
+        .sorted(Comparator.comparingInt(String::length).thenComparing(name -> name).reversed())
+        .forEach(names::add);
     return names;
   }
 
@@ -95,7 +98,7 @@ endUnreadable = reader.getUnreadableEnd() > lastEntryOffset;
     return new LogDamage(committed, end);
   }
 
-/** Returns whether unreadable pages may hide entries after the last valid one. */
+  /** Returns whether unreadable pages may hide entries after the last valid one. */
   boolean isEndUnreadable() {
     return endUnreadable;
   }

@@ -1,6 +1,5 @@
 package org.gareplay.server.replication;
 
-import java.util.List;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,7 +39,7 @@ public final class LogMerger {
   public void addDirectory(Disk disk) {
     outdated |= DirectoryMarkers.isOutdated(disk);
     boolean superseded = false;
-for (String name : DamagedLog.listLogFiles(disk)) {
+    for (String name : DamagedLog.listLogFiles(disk)) {
       DamagedLog log = new DamagedLog(disk, name);
       damage = damage.mergeWith(log.getDamage());
       if (log.getDataSetId() != 0) {
@@ -53,9 +52,9 @@ for (String name : DamagedLog.listLogFiles(disk)) {
         superseded |= last.trusted();
       }
       superseded |= log.isEndUnreadable();
-addEntries(disk, name);
-}
-}
+      addEntries(disk, name);
+    }
+  }
 
   private void addState(LogReader.State next) {
     if (state != null && state.getRunningId() != next.getRunningId()) {
@@ -64,7 +63,6 @@ addEntries(disk, name);
     if (state == null || next.term() > state.term()) {
       state = next;
     }
-    
   }
 
   private void addEntries(Disk disk, String name) {

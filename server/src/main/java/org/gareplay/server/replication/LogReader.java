@@ -57,7 +57,7 @@ final class LogReader {
       return dataSetId == 0 ? 0 : dataSetId ^ restoreId;
     }
 
-WireWriter writeTo(WireWriter out) {
+    WireWriter writeTo(WireWriter out) {
       out.writeInt8(replicaId).writeInt8(replicaCount).writeInt32(term).writeInt8(votedId);
       return out.writeInt64(dataSetId).writeBoolean(trusted).writeInt64(restoreId);
     }
@@ -94,11 +94,11 @@ WireWriter writeTo(WireWriter out) {
   }
 
   /** Returns the end of the last unreadable range so far, or 0. */
-long getUnreadableEnd() {
-return unreadableEnd;
-}
+  long getUnreadableEnd() {
+    return unreadableEnd;
+  }
 
-/**
+  /**
    * Returns zeros for unreadable pages. A file that cannot be opened is not damaged, and throws.
    */
   private byte[] readRange(long start, int length) {

@@ -169,8 +169,8 @@ final class LogStore implements RaftStore {
     exclusions.truncateFrom(1);
     commitIndex = 0;
     writtenBytes = 0;
-dataSetId = 0;
-trusted = false;
+    dataSetId = 0;
+    trusted = false;
   }
 
   private void loadDamage() {
@@ -427,7 +427,7 @@ trusted = false;
     return restoreId == leaderRestoreId;
   }
 
-/** Returns false from the evidence that this replica lost data until it has caught up. */
+  /** Returns false from the evidence that this replica lost data until it has caught up. */
   boolean isTrusted() {
     return trusted;
   }

@@ -8,8 +8,9 @@ import org.gareplay.server.storage.Disk;
  * Decides which peers hold a match that this replica must ignore.
  *
  * <p>After {@code match new}, a peer's match may be the retired one, any older one, or one that
- * began since. The replica copies it only if it was never retired here, and either runs, was just restored, or succeeded the same retired match. Each restore counts as another match.
-*/
+ * began since. The replica copies it only if it was never retired here, and either runs, was just
+ * restored, or succeeded the same retired match. Each restore counts as another match.
+ */
 final class MatchRetirement {
   private final Disk disk;
   private final LogStore store;
@@ -45,7 +46,7 @@ final class MatchRetirement {
     return awaitingNewMatch && runningId != acceptedId;
   }
 
-/** Returns whether this replica waits for a successor of the sender's match. */
+  /** Returns whether this replica waits for a successor of the sender's match. */
   boolean isRetired(PeerStatus status) {
     return awaitingNewMatch && store.getDataSetId() == 0 && retiredIds.contains(status.runningId());
   }

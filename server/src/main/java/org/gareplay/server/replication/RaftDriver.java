@@ -11,6 +11,7 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
@@ -223,13 +224,17 @@ final class RaftDriver implements Transport, StateMachine {
     RaftMessage message = RaftCodec.readMessage(reader, new ReplicaEndpoint(replicaId));
     if (message instanceof AppendEntriesRequest request) {
       if (!store.acceptRestoreId(reader.readInt64())) {
-return;
-}
-checkLeaderLog(request, reader.readInt32());
+        return;
+      }
+      checkLeaderLog(request, reader.readInt32());
       leaderCommitIndex = senderCommitIndex;
       onAppendRequest(request);
     } else if (message instanceof AppendEntriesFailureResponse response) {
       node.handle(rewindFollower(response, senderLastIndex));
+    } else if (message instanceof PreVoteResponse && message.getTerm() > getTerm() + 1) {
+      // MicroRaft ignores this term, and peers that support only this log never campaign to show
+      // it.
+      node.toFollower(message.getTerm());
     } else if (isSupportable(message)) {
       node.handle(message);
     }
@@ -422,7 +427,7 @@ checkLeaderLog(request, reader.readInt32());
     RaftCodec.writeMessage(writer, message, store);
     if (message instanceof AppendEntriesRequest request) {
       writer.writeInt64(store.getState().restoreId());
-writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
+      writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
     }
     return writer.toByteArray();
   }

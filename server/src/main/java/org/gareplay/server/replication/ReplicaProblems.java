@@ -82,7 +82,13 @@ final class ReplicaProblems {
   }
 
   private String describeReplacement(String startCommand) {
-    return "start it, or if its disk is lost for good, start it on an empty directory; "
+    String safeRemedy = "start it, or if its disk is lost for good, start it on an empty directory";
+    // A peer that lost data waits for the third replica whatever the operator declares.
+    if (peers.getReachablePeerIds().stream().noneMatch(id -> peers.isHeardWith(id, Flag.TRUSTED))) {
+      return safeRemedy;
+    }
+    return safeRemedy
+        + "; "
         + (peers.isDeclarationUsed()
             ? "--disk-is-current is ignored until this replica has started once without it"
             : "a last resort, which loses acknowledged data if either running replica has an old"

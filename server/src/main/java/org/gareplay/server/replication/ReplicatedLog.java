@@ -354,7 +354,7 @@ public final class ReplicatedLog {
   }
 
   public void markRestoreApplied(long restoreId) {
-peers.markRestoreApplied(restoreId);
+    peers.markRestoreApplied(restoreId);
   }
 
   public void sendPeerMessage(int replicaId, Consumer<WireWriter> messageWriter) {

@@ -29,7 +29,7 @@ public record StoredLog(
     ReplicatedLog log,
     int entryCount,
     int lastTerm,
-long runningId,
+    long runningId,
     boolean complete,
     boolean outdated,
     SortedMap<Integer, BlobId> blobsByIndex) {
@@ -64,7 +64,7 @@ long runningId,
         new ReplicatedLog(context),
         entryCount,
         store.getLastPosition().term(),
-store.getState().getRunningId(),
+        store.getState().getRunningId(),
         complete,
         DirectoryMarkers.isOutdated(disk),
         blobsByIndex);

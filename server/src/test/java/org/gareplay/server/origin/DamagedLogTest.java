@@ -1,12 +1,12 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.server.replication.StartMode;
-import org.gareplay.server.replication.LogMerger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.server.replication.LogMerger;
+import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

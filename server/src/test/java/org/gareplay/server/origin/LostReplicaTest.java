@@ -216,4 +216,28 @@ class LostReplicaTest extends ThreeReplicaFixture {
     assertPublishes();
     assertKeepsEverySegment(followerId);
   }
+
+  @Test
+  void shouldElectTheLongestLogAlthoughItMissedSeveralTerms() {
+    int voteResponseCode = 7;
+    cluster.messageFilter =
+        (receiverId, message) -> message.length != 16 || message[14] != voteResponseCode;
+    cluster.setIsolated(leaderId, true);
+    cluster.advanceMs(3000);
+    cluster.messageFilter = (receiverId, message) -> true;
+    restartNode(followerId);
+    restartNode(lostId);
+    cluster.setIsolated(leaderId, false);
+    assertPublishes();
+  }
+
+  @Test
+  void shouldNotOfferTheFlagBesideAReplicaThatLostData() {
+    loseReplica();
+    cluster.crashNode(followerId);
+    cluster.replaceDisk(lostId, new SimulatedDisk());
+    cluster.startNode(lostId);
+    cluster.advanceMs(3000);
+    assertThat(cluster.getProblem(leaderId)).endsWith("start it on an empty directory");
+  }
 }
