@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.gareplay.emulator.plan.AggregateRows;
 import org.gareplay.emulator.plan.Ground;
 import org.gareplay.emulator.plan.Seat;
 import org.gareplay.emulator.plan.SeatBlock;

@@ -1,13 +1,12 @@
-package org.gareplay.cli;
+package org.gareplay.emulator.plan;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.gareplay.emulator.plan.Seat;
 
 /** Recognises a spreadsheet's row of totals by its numbers, because it may have no name. */
-final class AggregateRows {
+public final class AggregateRows {
   /** A row this near to another is a seat, even if its numbers happen to be an aggregate. */
   private static final double NEIGHBOUR_DISTANCE_M = 3;
 
@@ -17,7 +16,7 @@ final class AggregateRows {
   private AggregateRows() {}
 
   /** Rejects an isolated seat that is the sum or mean of the preceding seats, or of all others. */
-  static void rejectAggregates(List<Seat> seats, Map<Seat, Integer> rowNumbersBySeat) {
+  public static void rejectAggregates(List<Seat> seats, Map<Seat, Integer> rowNumbersBySeat) {
     List<double[]> points =
         seats.stream().map(seat -> new double[] {seat.xM(), seat.yM(), seat.zM()}).toList();
     double[] totals =
