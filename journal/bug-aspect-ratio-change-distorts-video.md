@@ -6,3 +6,4 @@
 - **Fix:** They do so per frame.
 - **Test:** `SourceRecoveryTest.followsAChangeOfAspectRatio`.
 - **Cost:** Not measured.
+- **Still open:** ffmpeg 9 gives its filters the first aspect ratio for every frame, so the picture stays distorted there, and the test fails.

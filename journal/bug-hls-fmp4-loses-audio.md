@@ -8,3 +8,4 @@
 - **Test:** `TransportTest`, `SynchroniserTest.fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio`.
 - **Cost:** If an MP4 source's audio stops, video waits one fragment longer; 10 s in HLS that has had no audio yet. A pulled fragment that is longer than all
   before it and also arrives slowly can lose the start of its sound.
+- **Still open:** That last case is `SynchroniserTest.keepsTheSoundOfALongerFragmentThatArrivesSlowly`, expected to fail.

@@ -93,10 +93,12 @@ class SourceRecoveryTest {
   @ParameterizedTest
   @ValueSource(strings = {"h264", "mpegts"})
   void loopsAFileWithoutAnIndex(String format) throws IOException {
-    Path file = Files.write(directory.resolve("slate." + format), createStream(1, "-f " + format));
+    Path file =
+        Files.write(
+            directory.resolve("slate." + format), createStream(2, "-g 250 -bf 2 -f " + format));
     try (Camera camera =
         FfmpegCamera.open(new CameraInput(file.toString(), null, true), TestVideos.SMALL_FORMAT)) {
-      assertThat(readSegments(camera, 2).getDurationMs()).isGreaterThanOrEqualTo(2000);
+      assertThat(readSegments(camera, 3).getDurationMs()).isGreaterThanOrEqualTo(4000);
     }
   }
 
@@ -185,7 +187,12 @@ class SourceRecoveryTest {
   void publishesDespiteAPrivateDataTrack() throws IOException {
     try (TestSender sender =
             new TestSender(
-                createStream(4, "-map 0 -map 1 -map 1 -c:a:1 pcm_u8 -ar:a:1 5000 -f mpegts"));
+                Files.readAllBytes(
+                    TestVideos.createVideo(
+                        directory.resolve("data.ts"),
+                        "-f lavfi -i anullsrc=r=5000:cl=mono:n=200:d=4 "
+                            + NumberedVideo.formatSource(4, 0)
+                            + "-map 1 -map 2 -map 0 -c:a:1 pcm_u8 -pes_payload_size 0")));
         Camera camera = sender.openCamera()) {
       assertThat(
               TestVideos.describeSound(

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays 30 s of a live source whose pictures and audio blocks hold their true capture times. */
 class SynchroniserTest {
@@ -33,6 +34,8 @@ class SynchroniserTest {
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
   private boolean fragmented;
+  private long firstFragmentUs;
+  private long pictureWaitUs;
   private long audioAgeUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
@@ -130,6 +133,28 @@ class SynchroniserTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "A slowly arriving fragment that is longer than all before it looks like absent audio")
+  void keepsTheSoundOfALongerFragmentThatArrivesSlowly() throws IOException {
+    fragmented = true;
+    firstFragmentUs = SECOND_US;
+    picturesPerAudioPacket = 150;
+    pictureWaitUs = 30_000;
+    playSource();
+    assertSoundInSync(1000, 15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Live video does not wait for absent audio, so a returning packet is already late")
+  void keepsTheFirstPacketOfReturningAudio() throws IOException {
+    picturesPerAudioPacket = 10;
+    audioPresent = timeUs -> timeUs >= 10 * SECOND_US + 10_000;
+    playSource();
+    assertSoundInSync(10_100, 15);
+  }
+
+  @Test
   void skippedPicturesTakeTheirSoundWithThem() throws IOException {
     pictureSkipped = timeUs -> timeUs >= 10 * SECOND_US && timeUs < 11 * SECOND_US;
     playSource();
@@ -156,7 +181,7 @@ class SynchroniserTest {
     synchroniser.startOutput(
         30, picture -> pictureIndices.add(ByteBuffer.wrap(picture).getInt()), audio);
     if (fragmented) {
-      synchroniser.expectFragments(0);
+      synchroniser.expectFragments(firstFragmentUs);
     }
     synchroniser.setAudioAge(audioAgeUs);
     long sampleCount = 0;
@@ -173,6 +198,7 @@ class SynchroniserTest {
       if (index % picturesPerAudioPacket == 0) {
         synchroniser.addWait(picturesPerAudioPacket * SECOND_US / 40);
       }
+      synchroniser.addWait(pictureWaitUs);
       if (pictureSkipped.test(nowUs)) {
         synchroniser.skipPicture();
         continue;
