@@ -12,6 +12,7 @@ import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first leader's clock shows true time, so match time must stay equal to true time. */
 class MatchTimeTest extends ShortSegmentFixture {
@@ -147,6 +148,19 @@ class MatchTimeTest extends ShortSegmentFixture {
 
     assertThat(cluster.getMatchTimeMs() - cluster.nowUs / 1000).isBetween(-10L, 10L);
     cluster.assertConverged();
+  }
+
+  @Test
+  @ExpectedToFail("No server can measure the outage, and phones are not trusted.")
+  void shouldResumeAtTrueTimeAfterALongOutageResetsAllWallClocks() {
+    cluster.crashNode(PUBLISHER);
+    cluster.crashNode(EDGE);
+    restartReplicas(1_800_000);
+    cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs - cluster.nowUs);
+    cluster.startNode(EDGE);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.getMatchTimeMs()).isGreaterThan(cluster.nowUs / 1000 - 10);
   }
 
   @Test

@@ -45,6 +45,9 @@ public final class RecordStore {
 
   private static final long LOOKUP_INTERVAL_US = 100_000;
 
+  /** Leaves a third of a feedback frame for other records. */
+  private static final int ROTATION_BATCH_SIZE = 8;
+
   /** Rejected records suggest another match once two timelines of this one have been missed. */
   private static final long MATCH_SILENCE_US = 2_000_000;
 
@@ -396,7 +399,8 @@ public final class RecordStore {
     int rotationCount = keys.getRotations().size();
     if (record.getKeyIndex() > rotationCount
         || (keys.isIncomplete() && !(record.getBody() instanceof KeyRotation))) {
-      claimedKeyIndex = record.getKeyIndex();
+      claimedKeyIndex =
+          record.getBody() instanceof KeyRotation ? claimedKeyIndex : record.getKeyIndex();
       requestNextRotation(fromEdge);
     } else if ((keys.getMatchId() != 0 || record.namesMatch())
         && verifySignature(record, fromEdge)) {
@@ -412,6 +416,11 @@ public final class RecordStore {
     requests.requestRecord(
         new RecordKey(RecordKey.Kind.ROTATION, keys.getRotations().size()),
         fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST);
+    int endIndex = Math.min(claimedKeyIndex, keys.getRotations().size() + ROTATION_BATCH_SIZE);
+    for (int index = keys.getRotations().size() + 1; !fromEdge && index < endIndex; index++) {
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.ROTATION, index), RecordRequests.Route.RADIO_ONLY);
+    }
   }
 
   private boolean canVerify(boolean fromEdge) {
