@@ -69,7 +69,7 @@ class Release1b9a51d0FixtureTest {
       LoopbackOrigins.waitUntil(
           () -> origins.requestAsOperator(0, "GET streams").findPath("ended").asBoolean());
       for (int id = 0; id < 3; id++) {
-        fixture.assertServesMatch(origins, id, "upload-296d7e0159");
+        fixture.assertServesMatch(origins, id, "upload-27eeae3950");
       }
       // The second ticket of each file is revoked.
       for (String file : List.of("tickets.csv", "expected/match-tickets.csv")) {

@@ -69,7 +69,8 @@ call_api_as_fan "feeds/$feed/data" --data-binary @feed.webm
 # Records the API's answers, stops the match, and archives it with a backup and a spool.
 write_archive() {
   publish_video --spool spool --segments 5
-  sleep 1
+  # A stream ends only once its last segment has played.
+  sleep 5
 
   mkdir -p expected
   call_api streams >expected/streams.json
