@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.assertj.core.util.Files;
 import org.gareplay.cli.Main;
 import org.gareplay.player.TestBrowser;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DemoTest {
   private static final File LOG_FILE = new File("target", "demo-test.log");
+
+  /**
+   * Marks tests that require working relaying. A head whose timer is 1.5 ms late loses its turn, so
+   * {@code scripts/test} runs them after all others.
+   */
+  private static final String IDLE_CPUS_TAG = "idle-cpus";
 
   /** Counts the pictures that differ from their predecessor, at and below the top resolution. */
   private static final String COUNT_PICTURES =
@@ -52,6 +59,7 @@ class DemoTest {
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Tag(IDLE_CPUS_TAG)
   void playsVideoReplacesKilledHeadsAndLeavesNothingBehind() throws Exception {
     Process demo = startDemo(1800);
     List<ProcessHandle> children;
@@ -158,6 +166,7 @@ class DemoTest {
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Tag(IDLE_CPUS_TAG)
   void interferenceLowersResolutionWhilePictureKeepsMoving() throws Exception {
     Process demo = startDemo(1800, "--set=streams.0.segment_ms=200", "--set=layout.0.phones=40");
     try (TestBrowser browser = new TestBrowser()) {
@@ -192,6 +201,7 @@ class DemoTest {
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Tag(IDLE_CPUS_TAG)
   void fansListsFollowDuringFloodingAndAnOpenReplayContinuesAfterIt() throws Exception {
     Process demo = startDemo(1800);
     try (TestBrowser browser = new TestBrowser()) {

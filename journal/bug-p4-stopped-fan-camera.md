@@ -1,0 +1,9 @@
+# Viewers of a stopped fan camera saw black for 35 s after its fan quit
+
+Found by the independent test of the pages, in Chromium on the demo.
+
+**Cause.** Viewers left only a camera that had ended, and a stopped feed ends late, because it waits to save its last video. The ended camera still offered Resume.
+
+**Fix.** Viewers watch the main camera while one of lower rank is stopped, and return when it resumes. An ended camera's button reads "Show its replays".
+
+**Test.** `LivePageTest.watchesMainCameraWhileAnotherOneIsStopped`. The cost was not measured.

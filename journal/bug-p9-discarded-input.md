@@ -1,0 +1,9 @@
+# Marked points and a typed title were discarded
+
+Found by the independent test of the pages, in Chromium on the demo.
+
+**Cause.** The points lived only in sliders, which each window resets. A finished upload always emptied the title field.
+
+**Fix.** The editor remembers the marked points, and an upload removes only its own title.
+
+**Test.** `ReplayEditorTest.keepsMarkedPointsAcrossAVisitToAnEarlierMinute`, `DialogPageTest.keepsTitleThatIsTypedDuringUpload`. The cost was not measured.
