@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +14,7 @@ import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.TestPorts;
 import org.gareplay.server.transport.VenueFile;
 
 /** The venue file and keys of one origin replica. The host name makes every link use TLS. */
@@ -30,19 +29,15 @@ final class TestDeployment {
     this.directory = directory;
     keys = new KeyDirectory(directory.resolve("keys"));
     KeyGenerator.generateKeys(keys.path(), List.of("localhost"));
-    try (ServerSocket messageSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket httpSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      venue =
-          new VenueFile(
-              1,
-              new VenueFile.Radio(20, 54, 15),
-              new VenueFile.Tower(1, 100, 25),
-              List.of(
-                  new VenueFile.Node(
-                      "localhost", messageSocket.getLocalPort(), httpSocket.getLocalPort())),
-              List.of(new VenueFile.Node("localhost", 0, 0)),
-              List.of(new VenueFile.Block(0, 0, 0)));
-    }
+    venue =
+        new VenueFile(
+            1,
+            new VenueFile.Radio(20, 54, 15),
+            new VenueFile.Tower(1, 100, 25),
+            List.of(
+                new VenueFile.Node("localhost", TestPorts.reservePort(), TestPorts.reservePort())),
+            List.of(new VenueFile.Node("localhost", 0, 0)),
+            List.of(new VenueFile.Block(0, 0, 0)));
     venue.writeFile(directory.resolve("venue.json"));
   }
 

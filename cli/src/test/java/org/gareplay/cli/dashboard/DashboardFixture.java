@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +24,7 @@ import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.TestPorts;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -139,15 +138,12 @@ abstract class DashboardFixture {
                 radiusM * Math.cos(arc * Math.PI / 50), radiusM * Math.sin(arc * Math.PI / 50), 0));
       }
     }
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new VenueFile(
-          1,
-          new VenueFile.Radio(40, 54, 15),
-          new VenueFile.Tower(1, 4000, 8000),
-          List.of(new VenueFile.Node("127.0.0.1", first.getLocalPort(), second.getLocalPort())),
-          List.of(new VenueFile.Node("127.0.0.1", 0, edge.getPort())),
-          blocks);
-    }
+    return new VenueFile(
+        1,
+        new VenueFile.Radio(40, 54, 15),
+        new VenueFile.Tower(1, 4000, 8000),
+        List.of(new VenueFile.Node("127.0.0.1", TestPorts.reservePort(), TestPorts.reservePort())),
+        List.of(new VenueFile.Node("127.0.0.1", 0, edge.getPort())),
+        blocks);
   }
 }

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +17,7 @@ import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.TestPorts;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,18 +86,13 @@ class DocumentedKeysTest {
   }
 
   private static VenueFile createVenue() throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket origin = new ServerSocket(0, 1, loopback);
-        ServerSocket originHttp = new ServerSocket(0, 1, loopback);
-        ServerSocket edgeHttp = new ServerSocket(0, 1, loopback)) {
-      return new VenueFile(
-          1,
-          new VenueFile.Radio(20, 54, 15),
-          new VenueFile.Tower(1, 100, 25),
-          List.of(
-              new VenueFile.Node("localhost", origin.getLocalPort(), originHttp.getLocalPort())),
-          List.of(new VenueFile.Node("localhost", 0, edgeHttp.getLocalPort())),
-          List.of(new VenueFile.Block(0, 0, 0)));
-    }
+
+    return new VenueFile(
+        1,
+        new VenueFile.Radio(20, 54, 15),
+        new VenueFile.Tower(1, 100, 25),
+        List.of(new VenueFile.Node("localhost", TestPorts.reservePort(), TestPorts.reservePort())),
+        List.of(new VenueFile.Node("localhost", 0, TestPorts.reservePort())),
+        List.of(new VenueFile.Block(0, 0, 0)));
   }
 }

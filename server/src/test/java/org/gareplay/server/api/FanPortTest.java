@@ -3,8 +3,6 @@ package org.gareplay.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +16,7 @@ import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.TestPorts;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,24 +42,20 @@ class FanPortTest {
             "admin", keys.readToken(Role.ADMIN),
             "monitor", keys.readToken(Role.MONITOR),
             "fan", Ticket.issueTicket(keys.readTicketSecret(), 7, 0).toToken());
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket http = new ServerSocket(0, 1, loopback);
-        ServerSocket fans = new ServerSocket(0, 1, loopback);
-        ServerSocket messages = new ServerSocket(0, 1, loopback)) {
-      venue =
-          new VenueFile(
-              1,
-              new VenueFile.Radio(20, 54, 15),
-              new VenueFile.Tower(1, 100, 25),
-              List.of(
-                  new VenueFile.Node(
-                      "localhost",
-                      messages.getLocalPort(),
-                      http.getLocalPort(),
-                      fans.getLocalPort())),
-              List.of(new VenueFile.Node("localhost", 0, 0)),
-              List.of(new VenueFile.Block(0, 0, 0)));
-    }
+
+    venue =
+        new VenueFile(
+            1,
+            new VenueFile.Radio(20, 54, 15),
+            new VenueFile.Tower(1, 100, 25),
+            List.of(
+                new VenueFile.Node(
+                    "localhost",
+                    TestPorts.reservePort(),
+                    TestPorts.reservePort(),
+                    TestPorts.reservePort())),
+            List.of(new VenueFile.Node("localhost", 0, 0)),
+            List.of(new VenueFile.Block(0, 0, 0)));
     server =
         OriginServer.start(
             new OriginOptions(

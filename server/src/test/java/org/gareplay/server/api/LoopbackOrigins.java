@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.venue.Ticket;
@@ -34,6 +31,7 @@ import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.ServerClock;
+import org.gareplay.server.transport.TestPorts;
 import org.gareplay.server.transport.VenueFile;
 
 /** Three origin servers on loopback ports. They keep the keys and data that a directory holds. */
@@ -56,19 +54,12 @@ final class LoopbackOrigins implements AutoCloseable {
     KeyGenerator.generateKeys(keys.path(), List.of());
     adminToken = keys.readToken(Role.ADMIN);
     client = keys.createHttpClient();
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < 6; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    List<VenueFile.Node> nodes = new ArrayList<>();
+    for (int id = 0; id < 3; id++) {
+      nodes.add(
+          new VenueFile.Node(
+              Address.LOOPBACK_HOST, TestPorts.reservePort(), TestPorts.reservePort()));
     }
-    List<VenueFile.Node> nodes =
-        IntStream.range(0, 3)
-            .mapToObj(
-                id ->
-                    new VenueFile.Node(
-                        Address.LOOPBACK_HOST,
-                        sockets.get(id).getLocalPort(),
-                        sockets.get(3 + id).getLocalPort()))
-            .toList();
     venue =
         new VenueFile(
             1,
@@ -78,8 +69,6 @@ final class LoopbackOrigins implements AutoCloseable {
             List.of(new VenueFile.Node(Address.LOOPBACK_HOST, 0, 0)),
             List.of(new VenueFile.Block(0, 0, 0)));
     for (int id = 0; id < 3; id++) {
-      sockets.get(id).close();
-      sockets.get(3 + id).close();
       startServer(id);
     }
     for (int id = 0; id < 3; id++) {

@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.server.transport.TestPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -217,8 +217,7 @@ class LiveSourceTest {
 
   /** Returns a port that is free for both TCP and UDP. */
   static int findFreePort() throws IOException {
-    try (ServerSocket tcp = new ServerSocket(0, 1, LOOPBACK);
-        DatagramSocket udp = new DatagramSocket(tcp.getLocalPort(), LOOPBACK)) {
+    try (DatagramSocket udp = new DatagramSocket(TestPorts.reservePort(), LOOPBACK)) {
       return udp.getLocalPort();
     }
   }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -139,10 +138,7 @@ class HttpServiceTest {
 
   @Test
   void shouldAnswerWhileAllThreadsOfThePublicPortAreBlocked() throws Exception {
-    int publicPort;
-    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      publicPort = reservation.getLocalPort();
-    }
+    int publicPort = TestPorts.reservePort();
     AtomicInteger blockedCount = new AtomicInteger();
     CountDownLatch exhausted = new CountDownLatch(1);
     CountDownLatch released = new CountDownLatch(1);
