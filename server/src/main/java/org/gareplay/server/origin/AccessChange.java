@@ -1,6 +1,8 @@
 package org.gareplay.server.origin;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.WireReader;
@@ -46,7 +48,18 @@ record AccessChange(
         releasedEpoch,
         revocations,
         replacedPhoneIds,
-        entryVersion >= 4 && in.readBoolean());
+        entryVersion >= 4 ? in.readBoolean() : isByToken(revocations));
+  }
+
+  /** In version 3, the revocation of a seat always names both of its tickets. */
+  private static boolean isByToken(List<Revocation> revocations) {
+    Set<Integer> phoneIds =
+        revocations.stream().map(Revocation::phoneId).collect(Collectors.toSet());
+    return phoneIds.stream()
+        .anyMatch(
+            id ->
+                id < Ticket.FIRST_MATCH_TICKET_ID
+                    && !phoneIds.contains(Ticket.FIRST_MATCH_TICKET_ID + id));
   }
 
   List<Integer> listPermanentPhoneIds() {

@@ -367,7 +367,7 @@ public final class MatchState {
   }
 
   SignedRecord readRecord(int logIndex) {
-    return signer.renewRecord(Objects.requireNonNull(readEntry(logIndex).change().record()));
+    return Objects.requireNonNull(readEntry(logIndex).change().record());
   }
 
   private MatchEntry readEntry(int logIndex) {

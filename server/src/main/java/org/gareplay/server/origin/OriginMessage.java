@@ -450,8 +450,7 @@ public sealed interface OriginMessage {
    * the edge has under a retired signing key.
    */
   record ClipPage(long matchId, List<SignedRecord> entries) implements OriginMessage {
-    /** Signing this many delays the leader's other work by only milliseconds. */
-    public static final int MAX_COUNT = ClipEntry.SYNCHRONISED_COUNT;
+    public static final int MAX_COUNT = 500;
 
     @Override
     public void writeTo(WireWriter writer) {

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
@@ -15,6 +17,9 @@ import org.gareplay.protocol.record.SignedRecord;
 final class ReplayBuilder {
   private static final long WINDOW_MS = 10_000;
   static final int MAX_SEGMENT_COUNT = (int) WINDOW_MS / StreamFormat.MIN_SEGMENT_MS;
+
+  /** Signing this many clip entries delays the leader's other work by only milliseconds. */
+  private static final int MAX_SIGNED_COUNT = ClipEntry.SYNCHRONISED_COUNT;
 
   private final MatchState state;
   private final MatchTimeService time;
@@ -59,17 +64,22 @@ final class ReplayBuilder {
   }
 
   private List<SignedRecord> listClipEntries(IntStream sequences) {
-    return sequences.limit(OriginMessage.ClipPage.MAX_COUNT).mapToObj(this::loadClipEntry).toList();
-  }
-
-  private SignedRecord loadClipEntry(int sequence) {
-    SignedRecord cached = clipEntriesBySequence.get(sequence);
-    SignedRecord record =
-        cached == null
-            ? state.readRecord(state.getCatalogue().getEntryLogIndex(sequence))
-            : state.getSigner().renewRecord(cached);
-    clipEntriesBySequence.put(sequence, record);
-    return record;
+    List<SignedRecord> entries = new ArrayList<>();
+    PrimitiveIterator.OfInt iterator = sequences.limit(OriginMessage.ClipPage.MAX_COUNT).iterator();
+    int signedCount = 0;
+    while (iterator.hasNext() && signedCount < MAX_SIGNED_COUNT) {
+      int sequence = iterator.nextInt();
+      SignedRecord record =
+          clipEntriesBySequence.computeIfAbsent(
+              sequence, key -> state.readRecord(state.getCatalogue().getEntryLogIndex(key)));
+      if (!state.getSigner().isCurrent(record)) {
+        record = state.getSigner().renewRecord(record);
+        clipEntriesBySequence.put(sequence, record);
+        signedCount++;
+      }
+      entries.add(record);
+    }
+    return entries;
   }
 
   /**

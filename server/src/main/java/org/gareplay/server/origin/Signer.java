@@ -47,11 +47,13 @@ final class Signer {
     return keyIndex;
   }
 
-  /** Returns a stored record under a key and a match id that phones still accept. */
+  /** Returns whether phones still accept the key and the match id of a stored record. */
+  boolean isCurrent(SignedRecord record) {
+    return record.getKeyIndex() >= oldestIndex && !record.namesOtherMatch(matchId);
+  }
+
+  /** Signs a stored record again, under the current key and match id. */
   SignedRecord renewRecord(SignedRecord record) {
-    if (record.getKeyIndex() >= oldestIndex && !record.namesOtherMatch(matchId)) {
-      return record;
-    }
     RecordBody body = record.getBody();
     return signRecord(
         body instanceof ClipEntry clip ? clip.withMatchId(matchId) : body, record.getSignedAtMs());

@@ -8,6 +8,11 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,5 +45,19 @@ class CarriedAccessTest {
         assertThat(cluster.getOrigin(id).getStatus().keyIndex()).isOne();
       }
     }
+  }
+
+  @Test
+  void shouldCarryOnlyTheTokenRevocationsOfAnOlderLog() {
+    assertThat(readVersion3(7).listPermanentPhoneIds()).containsExactly(7);
+    assertThat(readVersion3(7, Ticket.FIRST_MATCH_TICKET_ID + 7).listPermanentPhoneIds()).isEmpty();
+  }
+
+  private static AccessChange readVersion3(int... phoneIds) {
+    WireWriter out = new WireWriter().writeBlob(new byte[0]).writeInt16(1);
+    out.writeList(
+        IntStream.of(phoneIds).mapToObj(id -> new Revocation(id, 1)).toList(),
+        Revocation::writeRevocation);
+    return AccessChange.readFrom(new WireReader(out.toByteArray()), 3);
   }
 }

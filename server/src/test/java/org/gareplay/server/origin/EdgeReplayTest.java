@@ -43,6 +43,16 @@ class EdgeReplayTest {
     assertThat(cluster.edge.timelinesByArrivalUs).hasSize(10_000 / Timeline.INTERVAL_MS);
     assertThat(cluster.edge.clipEntries).hasSize(1100);
     assertThat(cluster.edge.rejectedRecordCount).isZero();
+
+    // A live generation would reach the new edge before the keys that verify it.
+    cluster.crashNode(VirtualCluster.PUBLISHER);
+    cluster.advanceMs(100);
+    cluster.startNode(VirtualCluster.EDGE);
+    for (int count = 0; count < 5000 && cluster.edge.clipEntries.isEmpty(); count++) {
+      cluster.advanceMs(1);
+    }
+    assertThat(cluster.edge.clipEntries).as("a restarted edge's first entries").hasSize(1100);
+    assertThat(cluster.edge.rejectedRecordCount).isZero();
   }
 
   @Test

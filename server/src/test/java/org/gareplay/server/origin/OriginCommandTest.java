@@ -194,9 +194,7 @@ class OriginCommandTest {
       executeCommand(new Command.CutClip("clip-" + index, "", "live", 0, 0));
     }
     cluster.startNode(EDGE);
-    while (cluster.edge.clipEntries.isEmpty()) {
-      cluster.runNextEvent();
-    }
+    cluster.advanceMs(10);
 
     assertThat(cluster.edge.clipEntries).hasSize(1100);
 
