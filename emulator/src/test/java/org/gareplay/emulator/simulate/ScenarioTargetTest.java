@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds the shipped scenarios to their targets, on seed 1. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -45,7 +44,6 @@ class ScenarioTargetTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("Returning phones wait over 30 s for saved segments")
   void rejoin() throws IOException {
     Report report = runSampledScenario(readScenario("rejoin"));
     assertAtLeast(report, "recovery_request_count", 5 * 29 + 30 * 9);

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import java.util.Random;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Beacons still arrive, but fewer video frames do, as when heads walk away from their block. */
 class AudienceTest {
@@ -57,5 +59,22 @@ class AudienceTest {
     streamSegments(6);
 
     assertThat(edge.removals).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("A head that withholds from its appointment on looks like one with a weak radio")
+  void shouldReplaceHeadThatAlwaysWithholdsHalf() {
+    List<TestPhone> heads = network.listHeads();
+    heads.get(0).running = false;
+    network.runFor(SECOND_US);
+    TestPhone successor =
+        network.listHeads().stream()
+            .filter(phone -> !heads.contains(phone))
+            .findFirst()
+            .orElseThrow();
+    dropHalfOfVideo(successor);
+    streamSegments(6);
+
+    assertThat(edge.listHeadIds()).doesNotContain(successor.id);
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that hit a deputy, a head beside its deputy, or a head that returns. */
 class LostSubstituteTest {
@@ -70,6 +71,17 @@ class LostSubstituteTest {
     List<TestPhone> lost = startDeputy(startLoneHead(6));
     network.runFor(TestNetwork.TOWER_DELAY_US);
     lost.forEach(fault);
+
+    network.runUntil(() -> countNewHeads(lost) == 2, SECOND_US);
+  }
+
+  @Test
+  @ExpectedToFail("Only the edge replaces a deputy, which takes a round trip after its timeout")
+  void shouldReplaceBothHeadAndDeputyOverSlowLink() {
+    TestPhone head = startLoneHead(6);
+    List<TestPhone> lost = startDeputy(head);
+    network.phones.forEach(phone -> phone.setTowerDelayUs(300_000));
+    lost.forEach(phone -> phone.receiveFilter = frame -> false);
 
     network.runUntil(() -> countNewHeads(lost) == 2, SECOND_US);
   }

@@ -13,8 +13,10 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledRecoveryTest {
@@ -30,6 +32,22 @@ class StalledRecoveryTest {
     network.runFor(5 * SECOND_US);
 
     assertThat(phone.fetchedSegments).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, false", "29, true"})
+  void shouldAskTowerForEndOfLongBacklogAtOnce(int segmentCount, boolean expected) {
+    TestNetwork network = new TestNetwork();
+    network.streamSegments(segmentCount);
+    network.enrolViewers(1);
+    TestPhone phone = network.enrolMembers(1).get(0);
+    phone.requestSegments(0, segmentCount - 1);
+    network.runFor(SECOND_US / 4);
+
+    assertThat(
+            phone.listUplink(UplinkMessage.SymbolRequest.class).stream()
+                .anyMatch(request -> request.segment().number() == segmentCount - 1))
+        .isEqualTo(expected);
   }
 
   /** The deficit is too small for a replay request, and too large for a head's direct download. */

@@ -35,6 +35,9 @@ public final class SegmentFetcher {
   /** A cluster that misses a request withholds its share; see journal/replay-start.md. */
   private static final int COPY_COUNT = 3;
 
+  /** Recovery aims to finish in this time, which leaves a margin to the promised 30 s. */
+  private static final long RECOVERY_TARGET_US = 25_000_000;
+
   private static final int MAX_OVERHEARD_COUNT = 4 * FrameBody.ReplayRequest.MAX_PART_COUNT;
 
   private record OverheardRequest(Part part, long heardAtUs) {}
@@ -154,14 +157,36 @@ public final class SegmentFetcher {
   /**
    * Works on {@code neededSegments}, most urgent first, until the next call.
    *
-   * @param forClip whether a viewer waits for them; recovery has no deadline, and spares the tower
+   * @param forClip whether a viewer waits for them; recovery spares the tower while it is on
+   *     schedule
+   * @param tail the last missed segments beyond {@code neededSegments}, which heads would send last
+   * @param backlogMs the duration of all missed segments
    */
-  public void fetchSegments(List<SegmentId> neededSegments, boolean forClip) {
+  public void fetchSegments(
+      List<SegmentId> neededSegments, boolean forClip, List<SegmentId> tail, int backlogMs) {
     updateSchedule();
     startedAtUs = segments.isEmpty() ? timer.getNowUs() : startedAtUs;
     segments = neededSegments;
+    List<SegmentState> known = activateSegments(segments);
+    askHeads(known);
+    long elapsedUs = timer.getNowUs() - startedAtUs;
+    boolean slow = isChannelFull() || late;
+    if (!forClip && !tail.isEmpty()) {
+      // Within the window, the tower would only duplicate what heads have already queued.
+      if (slow || elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US) {
+        direct.needSavedSegments(activateSegments(tail).iterator());
+      }
+    } else if (slow || (forClip && elapsedUs > ladder.getMaxWaitUs() / 2)) {
+      // Heads get one step to begin a clip; then the edge fills what they pass over or keep
+      // waiting.
+      direct.needSavedSegments(listUnservedSegments(known, forClip).iterator());
+    }
+  }
+
+  /** Returns the segments whose manifests are known, and requests the other manifests. */
+  private List<SegmentState> activateSegments(List<SegmentId> ids) {
     List<SegmentState> known = new ArrayList<>();
-    for (SegmentId id : segments) {
+    for (SegmentId id : ids) {
       SegmentState segment = cache.findSegment(id);
       if (segment == null || segment.getManifest() == null) {
         records.requestRecord(RecordKey.forManifest(id), RecordRequests.Route.TOWER_FIRST);
@@ -172,14 +197,7 @@ public final class SegmentFetcher {
             .forEach(cache::activateGeneration);
       }
     }
-    askHeads(known);
-
-    // Heads get one step to begin a clip; then the edge fills what they pass over or keep waiting.
-    if (isChannelFull()
-        || late
-        || (forClip && timer.getNowUs() - startedAtUs > ladder.getMaxWaitUs() / 2)) {
-      direct.needSavedSegments(listUnservedSegments(known, forClip).iterator());
-    }
+    return known;
   }
 
   private void askHeads(List<SegmentState> known) {

@@ -145,12 +145,13 @@ public final class ReplayPlayout {
     int clipFetchCount = fetches.size();
     // Recovery keeps a quarter of the window while clips are loading.
     fetchedMs = fetches.isEmpty() ? FETCH_WINDOW_MS / 4 : 3 * FETCH_WINDOW_MS / 4;
-    serveMissedSegments();
+    List<SegmentId> tail = new ArrayList<>();
+    int backlogMs = serveMissedSegments(tail);
     if (fetcher.isLate() && timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS % 2 == 0) {
       // Members and the edge serve only the front of the list, so clips and recovery alternate.
       Collections.rotate(fetches, -clipFetchCount);
     }
-    fetcher.fetchSegments(new ArrayList<>(fetches), clipFetchCount > 0);
+    fetcher.fetchSegments(new ArrayList<>(fetches), clipFetchCount > 0, tail, backlogMs);
     pollDueUs =
         clipRequests.isEmpty() && segmentRequests.isEmpty()
             ? Times.FOREVER_US
@@ -179,7 +180,10 @@ public final class ReplayPlayout {
     return remaining.isEmpty();
   }
 
-  private void serveMissedSegments() {
+  /**
+   * Returns the duration of what is missing, and adds its end to {@code tail}, last segment first.
+   */
+  private int serveMissedSegments(List<SegmentId> tail) {
     // What others fetch beyond the window is kept and repaired, for as long as the longest clip.
     int retainedMs = 0;
     for (SegmentRequest request : segmentRequests) {
@@ -197,6 +201,12 @@ public final class ReplayPlayout {
           request.removeNumber(number);
         } else if (records.mayBePublished(id)) {
           retainedMs += stream.format().segmentMs();
+          if (fetchedMs >= FETCH_WINDOW_MS) {
+            tail.add(0, id);
+            if (tail.size() * stream.format().segmentMs() > FETCH_WINDOW_MS / 2) {
+              tail.remove(tail.size() - 1);
+            }
+          }
           needSegment(id, stream.format());
         } else {
           break;
@@ -204,6 +214,7 @@ public final class ReplayPlayout {
       }
     }
     segmentRequests.removeIf(SegmentRequest::isEmpty);
+    return retainedMs;
   }
 
   /** Returns whether it has delivered the segment, or reported its number as unused. */

@@ -81,6 +81,16 @@ class TowerMeterTest {
   }
 
   @Test
+  void shouldLimitRecordsOnlyDuringFirstSeconds() {
+    TowerMeter restarted = new TowerMeter();
+    restarted.addSample(nowUs, 0, 0, List.of(), 1);
+    assertThat(restarted.getRecordMbps()).isEqualTo(3);
+
+    restarted.addSample(nowUs + 6 * SECOND_US, 0, 0, List.of(), 1);
+    assertThat(restarted.getRecordMbps()).isGreaterThan(DECLARED_MBPS);
+  }
+
+  @Test
   void shouldReturnGraduallyToDeclaredCapacity() {
     runFor(3 * SECOND_US, HEAD_COUNT, 25);
     runFor(SECOND_US / 2, 0, 2);
