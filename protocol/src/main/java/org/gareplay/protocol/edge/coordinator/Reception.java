@@ -44,6 +44,7 @@ final class Reception {
   private final List<Double> blockShares = new ArrayList<>();
   private int phoneCount;
   private int measuredCount;
+  private int fetchingCount;
 
   private int unreachedMissCount;
   private int unreachedTopUpCount;
@@ -68,6 +69,7 @@ final class Reception {
       List<BlockReport.Sample> reached = new ArrayList<>();
       for (BlockReport.Sample sample : report.samples()) {
         measuredCount += sample.mean() > 0 ? 1 : 0;
+        fetchingCount += sample.fetching() ? 1 : 0;
 
         if (getBestMean(sample) > limit * BlockReport.Sample.SCALE) {
           reached.add(sample);
@@ -124,8 +126,18 @@ final class Reception {
    * false.
    */
   double getShare(Predicate<BlockReport.Sample> condition) {
-    return Math.max(0, samples.stream().filter(condition).count() - (samples.size() > 2 ? 1.0 : 0))
-        / Math.max(1, samples.size());
+    return getCorroboratedShare(samples.stream().filter(condition).count(), samples.size());
+  }
+
+  /**
+   * Returns the share of all phones that wait for saved video; a lone head measures no delivery.
+   */
+  double getFetchingShare() {
+    return getCorroboratedShare(fetchingCount, phoneCount);
+  }
+
+  private static double getCorroboratedShare(long count, int totalCount) {
+    return Math.max(0, count - (totalCount > 2 ? 1.0 : 0)) / Math.max(1, totalCount);
   }
 
   double getQuantile(ToIntFunction<BlockReport.Sample> delivery, double quantile) {

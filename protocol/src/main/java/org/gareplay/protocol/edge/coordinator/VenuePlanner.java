@@ -182,7 +182,7 @@ final class VenuePlanner {
             rates,
             directory.playoutDelayMs(),
             getTowerKbps(measured, reports),
-            reception.getShare(BlockReport.Sample::fetching));
+            reception.getFetchingShare());
     return new ZoneSchedule(
         plan, measuredFromUs, probeInterval, blocks, delivery, controller, load);
   }

@@ -30,6 +30,7 @@ public final class DeliveryMeter {
 
   private int reportedMissedCount;
   private long heardAtUs = Times.NEVER_US;
+  private long sentAtUs = Times.NEVER_US;
   private long reportDueUs = Times.FOREVER_US;
 
   public DeliveryMeter(
@@ -47,6 +48,7 @@ public final class DeliveryMeter {
 
   /** Counts a head's own frame, unless it hears no other: an outage is no measure of capacity. */
   public void countSentFrame() {
+    sentAtUs = timer.getNowUs();
     if (timer.getNowUs() - heardAtUs < INTERVAL_US) {
       received.countFrame(clock.getTimeUs(timer.getNowUs()));
     }
@@ -67,12 +69,14 @@ public final class DeliveryMeter {
 
   /**
    * Sends a report if one is due. A phone that has received nothing from heads since the last sends
-   * one only if members' relaying has failed it.
+   * one only if members' relaying has failed it, or if it is a head whose recovery competes with
+   * its stripes.
    *
    * @param missedCount the live segments so far that did not play whole
    */
   public void onTimer(int missedCount, boolean fetching) {
-    if (missedCount != reportedMissedCount && heads.isRelayed()) {
+    if ((missedCount != reportedMissedCount && heads.isRelayed())
+        || (fetching && timer.getNowUs() - sentAtUs < INTERVAL_US)) {
       scheduleReport(timer.getNowUs());
     }
     if (timer.pollDeadline(reportDueUs)) {

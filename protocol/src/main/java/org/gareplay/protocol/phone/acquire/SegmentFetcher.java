@@ -56,6 +56,7 @@ public final class SegmentFetcher {
   private final Need need = new Need();
   private final Deque<FrameBody.ReplayRequest> copies = new ArrayDeque<>();
   private List<SegmentId> segments = Collections.emptyList();
+  private List<SegmentId> towerSegments = Collections.emptyList();
   private long copyDueUs = Times.FOREVER_US;
 
   /** Advances by the duration of each completed segment, but never beyond the present. */
@@ -96,6 +97,13 @@ public final class SegmentFetcher {
     return !segments.isEmpty()
         && segments.get(0).equals(segment)
         && (!heads.isCovering() || (late && !heads.isReplaying()));
+  }
+
+  /**
+   * Returns whether {@code segment} comes from the tower. Radio repair would serve only this phone.
+   */
+  public boolean isTowerOnly(SegmentId segment) {
+    return towerSegments.contains(segment);
   }
 
   /** Returns whether this phone or a neighbour asks for {@code id}, or heads are sending it. */
@@ -171,9 +179,11 @@ public final class SegmentFetcher {
     askHeads(known);
     long elapsedUs = timer.getNowUs() - startedAtUs;
     boolean slow = isChannelFull() || late;
+    towerSegments = Collections.emptyList();
     if (!forClip && !tail.isEmpty()) {
       // Within the window, the tower would only duplicate what heads have already queued.
       if (slow || elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US) {
+        towerSegments = tail;
         direct.needSavedSegments(activateSegments(tail).iterator());
       }
     } else if (slow || (forClip && elapsedUs > ladder.getMaxWaitUs() / 2)) {

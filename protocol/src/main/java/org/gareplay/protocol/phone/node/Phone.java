@@ -230,7 +230,9 @@ public final class Phone implements PhoneNode {
     if (live.isNeeded(segment) || fetcher.needsMembers(segment)) {
       return FeedbackSender.Demand.ALL;
     }
-    return replays.isNeeded(segment) ? FeedbackSender.Demand.REPAIR : FeedbackSender.Demand.NONE;
+    return replays.isNeeded(segment) && !fetcher.isTowerOnly(segment)
+        ? FeedbackSender.Demand.REPAIR
+        : FeedbackSender.Demand.NONE;
   }
 
   private void onEdgeSelected() {
