@@ -18,17 +18,37 @@ class EnvelopeTest {
   @TempDir Path directory;
 
   /**
-   * Up to seed 1,000, this is the range of six with the fewest phones and at least ten in each. It
-   * was chosen before any of them ran.
+   * Up to seed 1,000, 294 to 299 is the range of six with the fewest phones and at least ten in
+   * each. It was chosen before any of them ran.
    */
   @ParameterizedTest
-  @ValueSource(longs = {294, 295, 296, 297, 298, 299})
+  @ValueSource(longs = {294, 295, 298, 299})
+  void seedHoldsAndRecovers(long seed) throws IOException {
+    SeedResult result = runSeed(seed);
+
+    assertThat(result.failures()).as(result.formatLine()).isEmpty();
+  }
+
+  /** The motion of these two sparse venues lies around the limit for recovery. */
+  @ParameterizedTest
+  @ValueSource(longs = {296, 297})
   void seedHolds(long seed) throws IOException {
-    ScenarioRunner runner = (scenario, output) -> Simulation.runSimulation(scenario, output, 1);
-    SeedResult result =
-        new Campaign(runner, directory, ScenarioGenerator.Options.WHOLE_ENVELOPE, false)
-            .runSeed(seed);
+    SeedResult result = runSeed(seed);
 
     assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.UNRECOVERED);
+  }
+
+  @Test
+  @ExpectedToFail("Scattered phones keep missing segments after all faults have ended")
+  void sparseVenueRecovers() throws IOException {
+    SeedResult result = runSeed(90817);
+
+    assertThat(result.recovers()).as(result.formatLine()).isTrue();
+  }
+
+  private SeedResult runSeed(long seed) throws IOException {
+    ScenarioRunner runner = (scenario, output) -> Simulation.runSimulation(scenario, output, 1);
+    return new Campaign(runner, directory, ScenarioGenerator.Options.WHOLE_ENVELOPE, false)
+        .runSeed(seed);
   }
 }

@@ -1,0 +1,57 @@
+package org.gareplay.emulator.simulate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.gareplay.emulator.report.Report;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Faults of the relaying that need the channel's and the tower's models. */
+@Execution(ExecutionMode.CONCURRENT)
+class RelayFaultTest extends SimulationFixture {
+  @Test
+  void starvedTower_keepsKeyLayersAndHeads() throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "starved-tower",
+                "duration_s=30",
+                "layout.0.phones=20",
+                "tower.downloader_limit=72",
+                "events=[{'at_s':13,'action':'set','values':{'tower.sector_mbps':3}}]"));
+
+    assertAtLeast(report, "key_share", 0.99);
+    assertAtMost(report, "false_takeovers", 3);
+  }
+
+  @Test
+  @ExpectedToFail("Repair fills the channel, and the tower serves each phone separately")
+  void crowdThatReturnsAfterAMinute_recoversWithin30s() throws IOException {
+    runScenario(
+        readScenario(
+            "cluster",
+            "duration_s=98",
+            "layout.0.phones=40",
+            "phones.loss=0.3",
+            "streams.0.segment_ms=200",
+            "events=[{'at_s':7,'duration_s':59,'action':'crash','recover':true,'target':{'role':'member','count':33}}]"));
+  }
+
+  @Test
+  @ExpectedToFail("The rate controller disregards only one or two false reports")
+  void forgedFeedback_keepsTheRendition() throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "cluster",
+                "duration_s=24",
+                "layout.0.phones=20",
+                "streams.0.renditions_mbps=[2,1]",
+                "events=[{'at_s':6,'action':'forge','kinds':['feedback'],'target':{'role':'member','count':3}}]"));
+
+    assertThat(report.getNumber("full_share")).isGreaterThan(0.99);
+  }
+}
