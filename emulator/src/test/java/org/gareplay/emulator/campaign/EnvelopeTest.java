@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.gareplay.emulator.experiment.ScenarioRunner;
 import org.gareplay.emulator.simulate.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -39,11 +41,11 @@ class EnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Scattered phones keep missing segments after all faults have ended")
-  void sparseVenueRecovers() throws IOException {
+  @ExpectedToFail("Scattered phones keep missing live segments, and get saved ones late")
+  void sparseVenueHoldsAndRecovers() throws IOException {
     SeedResult result = runSeed(90817);
 
-    assertThat(result.recovers()).as(result.formatLine()).isTrue();
+    assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
   private SeedResult runSeed(long seed) throws IOException {
