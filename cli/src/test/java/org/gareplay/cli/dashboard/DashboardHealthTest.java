@@ -296,6 +296,7 @@ class DashboardHealthTest extends DashboardFixture {
   void warnsOfABlockOnlyOnTheReportsOfSeveralPhones() throws IOException {
     edge.viewerCounts = Map.of(Outcome.FULL, 4.0, Outcome.SKIPPED, 1.0);
     openHealthyDashboard();
+    assertThat(runStatus(0)).doesNotContain("problem");
     edge.viewerCounts = Map.of(Outcome.FULL, 3.0, Outcome.SKIPPED, 2.0);
     assertProblem("Degraded", "400 block(s) lack moving video");
   }
