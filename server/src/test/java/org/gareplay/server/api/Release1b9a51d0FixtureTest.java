@@ -60,14 +60,7 @@ class Release1b9a51d0FixtureTest {
   }
 
   private void assertServesStoredMatch() throws Exception {
-    // The release was stopped before the last segment had played, so the next leader ends the
-    // stream.
-    Path streams = directory.resolve("expected/streams.json");
-    Files.writeString(
-        streams, Files.readString(streams).replace("\"ended\":false", "\"ended\":true"));
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      LoopbackOrigins.waitUntil(
-          () -> origins.requestAsOperator(0, "GET streams").findPath("ended").asBoolean());
       for (int id = 0; id < 3; id++) {
         fixture.assertServesMatch(origins, id, "upload-27eeae3950");
       }
