@@ -30,6 +30,19 @@ final class IngestService {
   /** An uncontested session lasts longer, because one chunk can take seconds on a slow link. */
   private static final long SESSION_TIMEOUT_US = 60_000_000;
 
+  /** A standby that was silent for this long may have shared an outage with the publisher. */
+  private static final long STANDBY_OUTAGE_US = 500_000;
+
+  /** After an outage, TCP's backoff or a reconnection can take this long. */
+  private static final long RECONNECTION_TIMEOUT_US = 5_000_000;
+
+  /**
+   * A publisher that waits for a stream. Both times are {@link MatchTimeService#getServedUs}.
+   *
+   * @param returnedAtUs when it came back as a standby after an outage or an election, or -1
+   */
+  private record Candidate(String stream, long returnedAtUs, long heardAtUs) {}
+
   private final OriginConfig config;
   private final ReplicaContext context;
   private final ReplicatedLog log;
@@ -40,6 +53,7 @@ final class IngestService {
   private final FeedService feed;
   private final CommandService commands;
   private final Map<String, PublisherSession> sessionsByStream = new TreeMap<>();
+  private final Map<Long, Candidate> candidatesById = new TreeMap<>();
 
   IngestService(
       Replica replica,
@@ -61,11 +75,17 @@ final class IngestService {
 
   void onLeadershipChanged() {
     sessionsByStream.clear();
+    candidatesById.clear();
   }
 
   boolean hasPublisher(String stream) {
     PublisherSession session = sessionsByStream.get(stream);
-    return session != null && !isSilent(session, PUBLISHER_TIMEOUT_US);
+    return (session != null && !isSilent(session, PUBLISHER_TIMEOUT_US))
+        || candidatesById.values().stream().anyMatch(candidate -> candidate.stream.equals(stream) && !isSilent(candidate));
+  }
+
+  private boolean isSilent(Candidate candidate) {
+    return time.getServedUs() - candidate.heardAtUs > STANDBY_OUTAGE_US;
   }
 
   private boolean isSilent(PublisherSession session, long timeoutUs) {
@@ -76,7 +96,7 @@ final class IngestService {
 
   List<String> listStreamsOnBackup() {
     return sessionsByStream.values().stream()
-        .filter(session -> session.onBackup && hasPublisher(session.stream))
+        .filter(session -> session.onBackup && !isSilent(session, PUBLISHER_TIMEOUT_US))
         .map(session -> session.stream)
         .toList();
   }
@@ -84,30 +104,45 @@ final class IngestService {
   void onProbe(Client client, OriginMessage.Probe probe) {
     String stream = Names.checkStreamName(probe.stream());
     sessionsByStream.values().removeIf(session -> isSilent(session, SESSION_TIMEOUT_US));
-    PublisherSession session = sessionsByStream.get(stream);
-    if (session == null && isReserved(stream, probe.publisherId())) {
+    candidatesById.values().removeIf(this::isSilent);
+    if (probe.state() == OriginMessage.PublisherState.UNSYNCHRONISED) {
       return;
     }
-    if (session == null || (session.publisherId != probe.publisherId() && !hasPublisher(stream))) {
+    long servedUs = time.getServedUs();
+    PublisherSession session = sessionsByStream.get(stream);
+    if (session == null || session.publisherId != probe.publisherId()) {
+      Candidate previous = candidatesById.remove(probe.publisherId());
+      long returnedAtUs = previous != null ? previous.returnedAtUs : probe.state() == OriginMessage.PublisherState.STANDBY ? servedUs : -1;
+      if (!mayTakeOver(session, probe, returnedAtUs)) {
+        candidatesById.put(probe.publisherId(), new Candidate(stream, returnedAtUs, servedUs));
+        if (session != null) {
+          answerStandby(session, client, probe);
+          clients.sendMessage(client, new OriginMessage.StandbyNotice());
+        }
+        return;
+      }
       session = new PublisherSession(stream, probe.publisherId(), client);
       sessionsByStream.put(stream, session);
     }
-    if (session.publisherId == probe.publisherId()) {
-      session.heardAtUs = time.getServedUs();
-      session.onBackup = probe.onBackup();
-      answerPublisher(session, client, probe);
-    } else {
-      answerStandby(session, client, probe);
-    }
+    session.heardAtUs = servedUs;
+    session.onBackup = probe.onBackup();
+    answerPublisher(session, client, probe);
   }
 
-  /** A new leader waits for the publisher of the last saved segment, unless that ended its feed. */
-  private boolean isReserved(String stream, long candidateId) {
-    SavedSegment latest = getIndex(stream).getLatest();
-    return time.getServedUs() <= PUBLISHER_TIMEOUT_US
-        && latest != null
-        && !latest.last()
-        && latest.publisherId() != candidateId;
+  /**
+   * Without a session, the stream belongs to the publisher of its last saved segment, unless that
+   * ended its feed. That publisher counts as heard at the start of the term.
+   */
+  private boolean mayTakeOver(@Nullable PublisherSession session, OriginMessage.Probe probe, long returnedAtUs) {
+    if (session != null && !isSilent(session, PUBLISHER_TIMEOUT_US)) {
+      return false;
+    }
+    SavedSegment latest = getIndex(probe.stream()).getLatest();
+    if (session == null && (latest == null || latest.last() || latest.publisherId() == probe.publisherId())) {
+      return true;
+    }
+    boolean sharedOutage = returnedAtUs >= (session == null ? 0 : session.heardAtUs);
+    return time.getServedUs() > (sharedOutage ? returnedAtUs + RECONNECTION_TIMEOUT_US : PUBLISHER_TIMEOUT_US);
   }
 
   private SegmentIndex getIndex(String name) {
@@ -193,8 +228,8 @@ final class IngestService {
     if (capture.token() == 0) {
       return null;
     }
-    boolean timed = capture.endMs() != MatchClock.UNKNOWN;
-    long endMs = Math.min(capture.endMs(), time.getNowMs());
+    long endMs = Math.min(state.getClockJumps().findEndMs(capture), time.getNowMs());
+    boolean timed = endMs != MatchClock.UNKNOWN;
     Directory.Entry entry = state.getDirectory().findStream(stream);
     if ((entry != null && entry.stopped())
         || (timed
@@ -207,7 +242,7 @@ final class IngestService {
         timed
             && latest != null
             && latest.publisherId() != publisherId
-            && capture.endMs() < latest.capturedAtMs()
+            && endMs < latest.capturedAtMs()
             && !index.endsWithToken(capture.previousToken())
             && !isFanFeed(stream);
     return superseded ? "another publisher saved later video of stream \"" + stream + "\"" : null;
@@ -298,22 +333,22 @@ final class IngestService {
       session.nextSequence = PublisherSession.NO_SEQUENCE;
       return;
     }
-    String reason = findDiscardReason(session.stream, session.publisherId, message.getCapture());
+    String reason = findDiscardReason(session.stream, session.publisherId, message.capture());
     if (reason != null) {
-      session.rejectSegment(message.token(), reason);
+      session.rejectSegment(message.capture().token(), reason);
       return;
     }
     try {
       addChunk(session, stream.streamId(), message);
       session.nextSequence++;
     } catch (IllegalArgumentException e) {
-      session.rejectSegment(message.token(), String.valueOf(e.getMessage()));
+      session.rejectSegment(message.capture().token(), String.valueOf(e.getMessage()));
     }
   }
 
   private boolean isDuplicate(PublisherSession session, int streamId, OriginMessage.Chunk message) {
-    return session.isCommitting(message.token())
-        || findSavedIndex(state.getIndex(streamId), message.getCapture()) >= 0;
+    return session.isCommitting(message.capture().token())
+        || findSavedIndex(state.getIndex(streamId), message.capture()) >= 0;
   }
 
   private void addChunk(PublisherSession session, int streamId, OriginMessage.Chunk message) {
@@ -344,13 +379,13 @@ final class IngestService {
                 content));
     if (chunk.isEndOfSegment()) {
       long capturedAtMs =
-          message.capturedAtMs() == MatchClock.UNKNOWN
+          message.capture().getEndMs() == MatchClock.UNKNOWN
               ? builder.getSlot().getEndMs()
-              : message.capturedAtMs();
+              : message.capture().getEndMs();
       session.builder = null;
       session.waiting.add(
           new CompleteSegment(
-              message.token(),
+              message.capture().token(),
               builder.finishSegment(
                   nowMs,
                   Math.min(nowMs, capturedAtMs),
@@ -371,15 +406,15 @@ final class IngestService {
     boolean keyFrame = message.chunk().keyFrame();
     if (!keyFrame
         && (previous == null
-            || message.previousToken()
+            || message.capture().previousToken()
                 != (newest == null ? index.getToken(index.getCount() - 1) : newest.token()))) {
       throw new IllegalArgumentException(
           "segment has no key frame, and its predecessor was not saved");
     }
     int segmentMs = message.format().segmentMs();
-    boolean timed = message.capturedAtMs() != MatchClock.UNKNOWN;
+    boolean timed = message.capture().getEndMs() != MatchClock.UNKNOWN;
     long startMs =
-        Math.min(time.getNowMs(), timed ? message.capturedAtMs() : Long.MAX_VALUE)
+        Math.min(time.getNowMs(), timed ? message.capture().getEndMs() : Long.MAX_VALUE)
             - message.chunk().getDurationMs();
     if (previous == null) {
       return SegmentSlot.startSchedule(0, -1, startMs, segmentMs);

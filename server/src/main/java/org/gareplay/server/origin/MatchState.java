@@ -36,6 +36,7 @@ public final class MatchState {
   private final Signer signer;
   private final Catalogue catalogue = new Catalogue();
   private final StreamHistory streamHistory = new StreamHistory();
+  private final ClockJumps clockJumps = new ClockJumps();
   private final AccessState access = new AccessState();
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
@@ -61,6 +62,7 @@ public final class MatchState {
   }
 
   void applyEntry(int logIndex, MatchEntry entry) {
+    clockJumps.applyEntry(lastEntryTimeMs, lastWallOffsetMs, entry);
     lastEntryTimeMs = Math.max(lastEntryTimeMs, entry.timeMs());
     lastWallOffsetMs = entry.wallOffsetMs();
     Change change = entry.change();
@@ -197,6 +199,10 @@ public final class MatchState {
 
   private boolean isArchived(Directory.Entry former) {
     return !former.stopped() && !catalogue.isWithdrawnFeed(former.streamId());
+  }
+
+  ClockJumps getClockJumps() {
+    return clockJumps;
   }
 
   StreamHistory getStreamHistory() {

@@ -49,6 +49,7 @@ public sealed interface OriginMessage {
               in.readString(),
               in.readInt64(),
               StreamFormats.readFormat(in),
+              PublisherState.readFrom(in),
               Capture.readFrom(in),
               in.readInt64(),
               in.readInt64(),
@@ -57,16 +58,7 @@ public sealed interface OriginMessage {
               in.readBoolean());
       case 2 -> new ProbeReply(in.readInt32(), in.readInt64(), in.readInt64());
       case 3 ->
-          new Chunk(
-              in.readString(),
-              in.readInt64(),
-              in.readInt64(),
-              in.readInt64(),
-              in.readInt64(),
-              StreamFormats.readFormat(in),
-              readTime(in),
-              in.readBoolean(),
-              readChunk(in));
+          new Chunk(in.readString(), in.readInt64(), in.readInt64(), StreamFormats.readFormat(in), Capture.readFrom(in), in.readBoolean(), readChunk(in));
       case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class));
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
       case 6 ->
@@ -101,6 +93,7 @@ public sealed interface OriginMessage {
               in.readInt64(),
               CommitReceipt.readFrom(in));
       case 13 -> new ChunkProgress();
+      case 14 -> new StandbyNotice();
       case 20 ->
           new ClipPage(
               in.readInt64(),
@@ -246,6 +239,7 @@ public sealed interface OriginMessage {
       String stream,
       long publisherId,
       StreamFormat format,
+      PublisherState state,
       Capture oldest,
       long oldestSequence,
       long sentSequence,
@@ -256,7 +250,8 @@ public sealed interface OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat.writeTo(writer.writeInt8(1)).writeString(stream).writeInt64(publisherId);
-      oldest.writeTo(StreamFormats.writeFormat(writer, format)).writeInt64(oldestSequence);
+      StreamFormats.writeFormat(writer, format).writeInt8(PublisherState.ALL.indexOf(state));
+      oldest.writeTo(writer).writeInt64(oldestSequence);
       writer.writeInt64(sentSequence).writeInt32(attempt);
       writer.writeString(title.text()).writeBoolean(title.replacing()).writeBoolean(onBackup);
     }
@@ -266,18 +261,46 @@ public sealed interface OriginMessage {
    * Locates a chunk in its camera's output.
    *
    * @param token random idempotency key of its segment
-   * @param endMs match time of the end of capture, or {@link MatchClock#UNKNOWN}
+   * @param recordedMs the publisher's reading of match time at the end of capture, or {@link MatchClock#UNKNOWN}
+   * @param convertedMs its local time then, converted with its current offset, or {@link MatchClock#UNKNOWN}
    */
-  record Capture(long token, long previousToken, long endMs, int durationMs) {
-    public static final Capture NONE = new Capture(0, 0, MatchClock.UNKNOWN, 0);
+  record Capture(long token, long previousToken, long recordedMs, long convertedMs, int durationMs) {
+    public static final Capture NONE = new Capture(0, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 0);
 
     static Capture readFrom(WireReader in) {
-      return new Capture(in.readInt64(), in.readInt64(), readTime(in), readDuration(in));
+      return new Capture(in.readInt64(), in.readInt64(), readTime(in), readTime(in), readDuration(in));
     }
 
     WireWriter writeTo(WireWriter writer) {
       writer.writeInt64(token).writeInt64(previousToken);
-      return writer.writeInt64(endMs).writeInt32(durationMs);
+      return writer.writeInt64(recordedMs).writeInt64(convertedMs).writeInt32(durationMs);
+    }
+
+    long getEndMs() {
+      return recordedMs == MatchClock.UNKNOWN ? convertedMs : recordedMs;
+    }
+  }
+
+  /** What a publisher has learned from leaders. The code is the index in {@link #ALL}. */
+  enum PublisherState {
+    /** It has video, but cannot convert its capture times yet. */
+    UNSYNCHRONISED,
+    READY,
+    /** A leader last answered that the stream has another publisher. */
+    STANDBY;
+
+    private static final List<PublisherState> ALL = List.of(values());
+
+    static PublisherState readFrom(WireReader in) {
+      return ALL.get(WireReader.checkRange("publisher state", in.readUint8(), 0, ALL.size() - 1));
+    }
+  }
+
+  /** Tells a publisher that another one has its stream. */
+  record StandbyNotice() implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(14);
     }
   }
 
@@ -297,31 +320,14 @@ public sealed interface OriginMessage {
     }
   }
 
-  /**
-   * Video of the segment {@code token}, whose predecessor at the camera is {@code previousToken}.
-   *
-   * @param capturedAtMs match time of the end of capture, or {@link MatchClock#UNKNOWN}
-   */
-  record Chunk(
-      String stream,
-      long publisherId,
-      long sequence,
-      long token,
-      long previousToken,
-      StreamFormat format,
-      long capturedAtMs,
-      boolean endOfFeed,
-      CaptureChunk chunk)
+  /** A part of a segment's video. */
+  record Chunk(String stream, long publisherId, long sequence, StreamFormat format, Capture capture, boolean endOfFeed, CaptureChunk chunk)
       implements OriginMessage {
-    Capture getCapture() {
-      return new Capture(token, previousToken, capturedAtMs, chunk.getDurationMs());
-    }
-
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(3).writeString(stream).writeInt64(publisherId).writeInt64(sequence);
-      StreamFormats.writeFormat(writer.writeInt64(token).writeInt64(previousToken), format);
-      writeChunk(writer.writeInt64(capturedAtMs).writeBoolean(endOfFeed), chunk);
+      capture.writeTo(StreamFormats.writeFormat(writer, format));
+      writeChunk(writer.writeBoolean(endOfFeed), chunk);
     }
   }
 

@@ -22,7 +22,7 @@ final class StreamHistory {
 
   private final Map<String, Long> stoppedAtMsByName = new HashMap<>();
 
-  /** For each name, the end of each past stop by its start. A resume or a removal ends a stop. */
+  /** For each name, the end of each past stop by its start. A removal covers all earlier time. */
   private final Map<String, NavigableMap<Long, Long>> stopsByName = new HashMap<>();
 
   void applyDirectory(Directory previous, Directory next, long timeMs) {
@@ -47,9 +47,13 @@ final class StreamHistory {
     for (Directory.Entry entry : previous.streams()) {
       Directory.Entry successor = next.findStream(entry.name());
       if (entry.stopped() && (successor == null || !successor.stopped())) {
-        stopsByName
-            .computeIfAbsent(entry.name(), name -> new TreeMap<>())
-            .put(Objects.requireNonNull(stoppedAtMsByName.remove(entry.name())), timeMs);
+        NavigableMap<Long, Long> stops = stopsByName.computeIfAbsent(entry.name(), name -> new TreeMap<>());
+        long startMs = Objects.requireNonNull(stoppedAtMsByName.remove(entry.name()));
+        if (successor == null) {
+          stops.clear();
+          startMs = Long.MIN_VALUE;
+        }
+        stops.put(startMs, timeMs);
       }
     }
     next.streams().stream()

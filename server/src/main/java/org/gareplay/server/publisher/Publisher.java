@@ -57,6 +57,7 @@ public final class Publisher {
   private OriginMessage.Title title = OriginMessage.Title.NONE;
   private boolean drainOnly;
   private boolean diskFull;
+  private boolean standby;
   private boolean atSegmentStart = true;
 
   /** Whether a chunk did not fit on the disk, and no segment with a key frame has started since. */
@@ -145,8 +146,14 @@ public final class Publisher {
       return;
     }
     if (message instanceof OriginMessage.LeaderReply reply) {
+      if (getState() == OriginMessage.PublisherState.UNSYNCHRONISED) {
+        nextProbeUs = nowUs;
+      }
       link.onReply(nowUs, replicaId, reply);
+    } else if (message instanceof OriginMessage.StandbyNotice) {
+      standby = true;
     } else if (message instanceof OriginMessage.ProbeReply reply) {
+      standby = false;
       title = new OriginMessage.Title(title.text(), /* replacing= */ false);
       if (rejection == null
           && reply.attempt() == attempt
@@ -222,10 +229,8 @@ public final class Publisher {
                   stream,
                   publisherId,
                   sentSequence,
-                  entry.header().token(),
-                  entry.header().previousToken(),
-                  entry.header().format(),
-                  entry.time().toMatchMs(link.getClock()),
+entry.header().format(),
+ entry.time().toCapture(entry.header(), entry.chunk().getDurationMs(), link.getClock()),
                   entry.endOfFeed(),
                   entry.chunk())
               .toBytes());
@@ -256,7 +261,8 @@ public final class Publisher {
                   stream,
                   publisherId,
                   oldest == null ? format : oldest.format(),
-                  spool.describeOldestChunk(link.getClock()),
+                  getState(),
+ spool.describeOldestChunk(link.getClock()),
                   spool.getStartSequence(),
                   sentSequence,
                   attempt,
@@ -264,6 +270,13 @@ public final class Publisher {
                   onBackup)
               .toBytes());
     }
+  }
+
+  private OriginMessage.PublisherState getState() {
+    if (!link.getClock().isRunning() && spool.getSegmentCount() > 0) {
+      return OriginMessage.PublisherState.UNSYNCHRONISED;
+    }
+    return standby ? OriginMessage.PublisherState.STANDBY : OriginMessage.PublisherState.READY;
   }
 
   /** Returns 0 before the first {@link #onTimer}. */

@@ -45,11 +45,9 @@ final class Spool {
    * @param localUs the publisher's clock, which each run starts at the wall-clock time
    */
   record CaptureTime(long matchMs, long localUs) {
-    /** Converts the local time of a chunk that was captured before the origin first answered. */
-    long toMatchMs(MatchClock clock) {
-      return matchMs == MatchClock.UNKNOWN && localUs != MatchClock.UNKNOWN && clock.isRunning()
-          ? clock.convertPastUs(localUs) / 1000
-          : matchMs;
+    OriginMessage.Capture toCapture(Header header, int durationMs, MatchClock clock) {
+      long convertedMs = localUs != MatchClock.UNKNOWN && clock.isRunning() ? clock.convertPastUs(localUs) / 1000 : MatchClock.UNKNOWN;
+      return new OriginMessage.Capture(header.token, header.previousToken, matchMs, convertedMs, durationMs);
     }
   }
 
@@ -256,11 +254,7 @@ final class Spool {
       return OriginMessage.Capture.NONE;
     }
     SegmentFile file = getOldestFile();
-    return new OriginMessage.Capture(
-        file.header.token,
-        file.header.previousToken,
-        file.firstTime.toMatchMs(clock),
-        file.firstDurationMs);
+    return file.firstTime.toCapture(file.header, file.firstDurationMs, clock);
   }
 
   boolean isOldestComplete() {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +45,63 @@ class SpooledVideoTest extends ShortSegmentFixture {
     assertThat(timesMs)
         .noneMatch(timeMs -> timeMs > stoppedMs && timeMs - 200 < resumedMs)
         .anyMatch(timeMs -> timeMs > resumedMs);
-    assertThat(timesMs).filteredOn(timeMs -> timeMs <= stoppedMs).hasSize(capturedCount);
+    assertThat(timesMs).filteredOn(timeMs -> timeMs <= stoppedMs).hasSize(ending.equals("remove") ? 15 : capturedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldNotRecreateARemovedStreamByDraining(boolean timed) {
+    cluster.setIsolated(PUBLISHER, true);
+    if (!timed) {
+      cluster.startNode(PUBLISHER);
+    }
+    cluster.advanceMs(2000);
+    cluster.capturing = false;
+    executeCommand(new Command.SetStreamStopped("live", true));
+    executeCommand(new Command.RemoveStream("live"));
+    cluster.startNode(PUBLISHER);
+    cluster.publisher.setDrainOnly();
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(2000);
+
+    assertThat(cluster.publisher.getSpooledSegmentCount()).isZero();
+    assertThat(cluster.edge.directory.streams()).isEmpty();
+  }
+
+  @Test
+  void shouldDiscardTheVideoOfAStopThatFollowsAJumpOfMatchTime() {
+    cluster.setIsolated(PUBLISHER, true);
+    restartOriginWithoutWitness();
+    executeCommand(new Command.SetStreamStopped("live", true));
+    int stopIndex = cluster.capturedHashes.size();
+    cluster.advanceMs(4900);
+    executeCommand(new Command.SetStreamStopped("live", false));
+    cluster.advanceMs(2000);
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(2000);
+
+    cluster.capturedHashes.subList(stopIndex, stopIndex + 25).clear();
+    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+  }
+
+  @Test
+  void shouldDiscardAStandbysOldVideoAfterAJumpOfMatchTime() {
+    VirtualCluster.Node standby = cluster.addPublisher("live", 2000);
+    cluster.setIsolated(standby.id, true);
+    cluster.advanceMs(8100);
+    cluster.crashNode(PUBLISHER);
+    restartOriginWithoutWitness();
+    cluster.setIsolated(standby.id, false);
+    cluster.advanceMs(1000);
+
+    assertThat(standby.manifests).hasSize(1 + 25);
+  }
+
+  /** Takes 4 s, and moves match time forward by about 10 minutes. */
+  private void restartOriginWithoutWitness() {
+    cluster.crashNode(VirtualCluster.EDGE);
+    IntStream.range(0, 3).forEach(id -> cluster.restartNode(id, StartMode.NORMAL));
+    cluster.advanceMs(4000);
   }
 
   @Test

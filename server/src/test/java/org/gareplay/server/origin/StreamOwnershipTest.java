@@ -9,6 +9,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream has one publisher, and each token one segment, also across elections. */
@@ -33,6 +34,35 @@ class StreamOwnershipTest extends ThreeReplicaFixture {
 
     assertThat(standby.manifests).isEmpty();
     assertPublishes();
+  }
+
+  /** After an outage, each TCP connection resumes at its own retransmission timeout. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "true, false"})
+  void shouldWaitLongerForThePublisherIfTheStandbyWasCutOffToo(
+      boolean replicasIsolated, boolean publisherReturns) {
+    VirtualCluster.Node standby = cluster.addPublisher("live", 2000);
+    cluster.advanceMs(6000);
+    List<Integer> ids = replicasIsolated ? List.of(0, 1, standby.id) : List.of(standby.id);
+    cluster.setIsolated(PUBLISHER, true);
+    ids.forEach(id -> cluster.setIsolated(id, true));
+    cluster.advanceMs(7000);
+    ids.forEach(id -> cluster.setIsolated(id, false));
+    cluster.advanceMs(4500);
+    cluster.setIsolated(PUBLISHER, !publisherReturns);
+    cluster.advanceMs(2000);
+
+    assertThat(standby.manifests.isEmpty()).isEqualTo(publisherReturns);
+  }
+
+  @Test
+  void shouldNotRemoveAStreamWhosePublisherRestartedDuringAnElection() {
+    cluster.executeCommand(leaderId, new Command.SetStreamStopped("live", true)).requireOk();
+    cluster.crashNode(leaderId);
+    restartNode(PUBLISHER);
+
+    assertThat(cluster.executeCommand(followerId, new Command.RemoveStream("live")).status())
+        .isEqualTo(CommandResult.Status.CONFLICT);
   }
 
   /** The leader that serves next hears the publisher only after 300 ms. */

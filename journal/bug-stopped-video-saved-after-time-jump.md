@@ -1,0 +1,8 @@
+# A jump of match time hid a stop
+
+- **Found by:** The independent review of the publisher's fixes.
+- **Symptom:** Video of a stop was saved if the origin had restarted without a witness while the publisher was cut off.
+- **Cause:** The publisher's capture times were 10 minutes behind the stop's.
+- **Fix:** Each chunk also carries its local time, converted when it is sent. `ClockJumps` finds the jumps in the log, and corrects a recorded time if they explain the difference.
+- **Test:** `SpooledVideoTest.shouldDiscardTheVideoOfAStopThatFollowsAJumpOfMatchTime`.
+- **Cost:** 8 bytes per probe and 12 per chunk.

@@ -1,0 +1,52 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayDeque;
+
+/**
+ * The jumps of match time at restarts without a witness. A publisher that missed one has capture
+ * times that cannot be compared directly with the log's times.
+ */
+final class ClockJumps {
+  /** Covers the errors of the publisher's clock and of the replicas' wall clocks. */
+  private static final long TOLERANCE_MS = 5000;
+
+  private record Jump(long resumedAtMs, long sizeMs) {}
+
+  /** Newest first. */
+  private final ArrayDeque<Jump> jumps = new ArrayDeque<>();
+
+  /** A jump leaves a gap of at least the horizon, and reduces the wall-clock offset by its size. */
+  void applyEntry(long previousTimeMs, long previousWallOffsetMs, MatchEntry entry) {
+    long gapMs = entry.timeMs() - previousTimeMs;
+    long sizeMs = Math.min(gapMs, previousWallOffsetMs - entry.wallOffsetMs());
+    if (gapMs >= MatchTimeService.HORIZON_MS
+        && sizeMs > 0
+        && previousWallOffsetMs != MatchEntry.UNKNOWN_WALL_OFFSET_MS) {
+      jumps.addFirst(new Jump(entry.timeMs(), sizeMs));
+    }
+  }
+
+  /** Returns the origin's match time at the end of a capture, or {@link MatchClock#UNKNOWN}. */
+  long findEndMs(OriginMessage.Capture capture) {
+    if (capture.convertedMs() == MatchClock.UNKNOWN) {
+      return capture.recordedMs();
+    }
+    long estimateMs = capture.convertedMs();
+    long correctedMs = capture.recordedMs();
+    for (Jump jump : jumps) {
+      if (estimateMs < jump.resumedAtMs) {
+        estimateMs = Math.max(0, estimateMs - jump.sizeMs);
+      } else if (capture.recordedMs() != MatchClock.UNKNOWN
+          && estimateMs - correctedMs > jump.sizeMs / 2) {
+        correctedMs += jump.sizeMs;
+      } else {
+        break;
+      }
+    }
+    if (capture.recordedMs() == MatchClock.UNKNOWN) {
+      return estimateMs;
+    }
+    // A difference that no jump explains comes from a step of the publisher's wall clock.
+    return Math.abs(estimateMs - correctedMs) < TOLERANCE_MS ? correctedMs : capture.recordedMs();
+  }
+}
