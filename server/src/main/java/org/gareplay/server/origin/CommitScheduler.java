@@ -7,6 +7,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.origin.PublisherSession.CompleteSegment;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each complete segment starts to replicate.
@@ -89,9 +90,16 @@ final class CommitScheduler {
   }
 
   private boolean isDelayed(PublisherSession session) {
-    CompleteSegment oldest = session.getOldestSegment();
     long maxDelayUs = MAX_QUEUE_DELAY_US + SYNCS_PER_COMMIT * context.getSyncDurationUs();
-    return session.isWindowFull() || (oldest != null && getOverdueUs(oldest) > maxDelayUs);
+    return isOverdue(session.getOldestSegment(), maxDelayUs)
+        || (session.isWindowFull() && isOverdue(session.getNewestSegment(), 0));
+  }
+
+  /** A stream keeps up while each commit ends before the next segment does, whatever its size. */
+  private boolean isOverdue(@Nullable CompleteSegment segment, long maxDelayUs) {
+    return segment != null
+        && getOverdueUs(segment)
+            > Math.max(maxDelayUs, 1000L * segment.result().segment().slot().segmentMs());
   }
 
   /** Returns the time since the segment could have started to replicate. */

@@ -81,7 +81,8 @@ final class IngestService {
   boolean hasPublisher(String stream) {
     PublisherSession session = sessionsByStream.get(stream);
     return (session != null && !isSilent(session, PUBLISHER_TIMEOUT_US))
-        || candidatesById.values().stream().anyMatch(candidate -> candidate.stream.equals(stream) && !isSilent(candidate));
+        || candidatesById.values().stream()
+            .anyMatch(candidate -> candidate.stream.equals(stream) && !isSilent(candidate));
   }
 
   private boolean isSilent(Candidate candidate) {
@@ -112,7 +113,10 @@ final class IngestService {
     PublisherSession session = sessionsByStream.get(stream);
     if (session == null || session.publisherId != probe.publisherId()) {
       Candidate previous = candidatesById.remove(probe.publisherId());
-      long returnedAtUs = previous != null ? previous.returnedAtUs : probe.state() == OriginMessage.PublisherState.STANDBY ? servedUs : -1;
+      long returnedAtUs =
+          previous != null
+              ? previous.returnedAtUs
+              : probe.state() == OriginMessage.PublisherState.STANDBY ? servedUs : -1;
       if (!mayTakeOver(session, probe, returnedAtUs)) {
         candidatesById.put(probe.publisherId(), new Candidate(stream, returnedAtUs, servedUs));
         if (session != null) {
@@ -133,16 +137,19 @@ final class IngestService {
    * Without a session, the stream belongs to the publisher of its last saved segment, unless that
    * ended its feed. That publisher counts as heard at the start of the term.
    */
-  private boolean mayTakeOver(@Nullable PublisherSession session, OriginMessage.Probe probe, long returnedAtUs) {
+  private boolean mayTakeOver(
+      @Nullable PublisherSession session, OriginMessage.Probe probe, long returnedAtUs) {
     if (session != null && !isSilent(session, PUBLISHER_TIMEOUT_US)) {
       return false;
     }
     SavedSegment latest = getIndex(probe.stream()).getLatest();
-    if (session == null && (latest == null || latest.last() || latest.publisherId() == probe.publisherId())) {
+    if (session == null
+        && (latest == null || latest.last() || latest.publisherId() == probe.publisherId())) {
       return true;
     }
     boolean sharedOutage = returnedAtUs >= (session == null ? 0 : session.heardAtUs);
-    return time.getServedUs() > (sharedOutage ? returnedAtUs + RECONNECTION_TIMEOUT_US : PUBLISHER_TIMEOUT_US);
+    return time.getServedUs()
+        > (sharedOutage ? returnedAtUs + RECONNECTION_TIMEOUT_US : PUBLISHER_TIMEOUT_US);
   }
 
   private SegmentIndex getIndex(String name) {

@@ -58,7 +58,14 @@ public sealed interface OriginMessage {
               in.readBoolean());
       case 2 -> new ProbeReply(in.readInt32(), in.readInt64(), in.readInt64());
       case 3 ->
-          new Chunk(in.readString(), in.readInt64(), in.readInt64(), StreamFormats.readFormat(in), Capture.readFrom(in), in.readBoolean(), readChunk(in));
+          new Chunk(
+              in.readString(),
+              in.readInt64(),
+              in.readInt64(),
+              StreamFormats.readFormat(in),
+              Capture.readFrom(in),
+              in.readBoolean(),
+              readChunk(in));
       case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class));
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
       case 6 ->
@@ -261,14 +268,18 @@ public sealed interface OriginMessage {
    * Locates a chunk in its camera's output.
    *
    * @param token random idempotency key of its segment
-   * @param recordedMs the publisher's reading of match time at the end of capture, or {@link MatchClock#UNKNOWN}
-   * @param convertedMs its local time then, converted with its current offset, or {@link MatchClock#UNKNOWN}
+   * @param recordedMs the publisher's reading of match time at the end of capture, or {@link
+   *     MatchClock#UNKNOWN}
+   * @param convertedMs its local time then, converted with its current offset, or {@link
+   *     MatchClock#UNKNOWN}
    */
-  record Capture(long token, long previousToken, long recordedMs, long convertedMs, int durationMs) {
+  record Capture(
+      long token, long previousToken, long recordedMs, long convertedMs, int durationMs) {
     public static final Capture NONE = new Capture(0, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 0);
 
     static Capture readFrom(WireReader in) {
-      return new Capture(in.readInt64(), in.readInt64(), readTime(in), readTime(in), readDuration(in));
+      return new Capture(
+          in.readInt64(), in.readInt64(), readTime(in), readTime(in), readDuration(in));
     }
 
     WireWriter writeTo(WireWriter writer) {
@@ -321,7 +332,14 @@ public sealed interface OriginMessage {
   }
 
   /** A part of a segment's video. */
-  record Chunk(String stream, long publisherId, long sequence, StreamFormat format, Capture capture, boolean endOfFeed, CaptureChunk chunk)
+  record Chunk(
+      String stream,
+      long publisherId,
+      long sequence,
+      StreamFormat format,
+      Capture capture,
+      boolean endOfFeed,
+      CaptureChunk chunk)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {

@@ -47,7 +47,8 @@ final class StreamHistory {
     for (Directory.Entry entry : previous.streams()) {
       Directory.Entry successor = next.findStream(entry.name());
       if (entry.stopped() && (successor == null || !successor.stopped())) {
-        NavigableMap<Long, Long> stops = stopsByName.computeIfAbsent(entry.name(), name -> new TreeMap<>());
+        NavigableMap<Long, Long> stops =
+            stopsByName.computeIfAbsent(entry.name(), name -> new TreeMap<>());
         long startMs = Objects.requireNonNull(stoppedAtMsByName.remove(entry.name()));
         if (successor == null) {
           stops.clear();

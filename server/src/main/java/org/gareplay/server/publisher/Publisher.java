@@ -229,8 +229,10 @@ public final class Publisher {
                   stream,
                   publisherId,
                   sentSequence,
-entry.header().format(),
- entry.time().toCapture(entry.header(), entry.chunk().getDurationMs(), link.getClock()),
+                  entry.header().format(),
+                  entry
+                      .time()
+                      .toCapture(entry.header(), entry.chunk().getDurationMs(), link.getClock()),
                   entry.endOfFeed(),
                   entry.chunk())
               .toBytes());
@@ -262,7 +264,7 @@ entry.header().format(),
                   publisherId,
                   oldest == null ? format : oldest.format(),
                   getState(),
- spool.describeOldestChunk(link.getClock()),
+                  spool.describeOldestChunk(link.getClock()),
                   spool.getStartSequence(),
                   sentSequence,
                   attempt,

@@ -46,8 +46,12 @@ final class Spool {
    */
   record CaptureTime(long matchMs, long localUs) {
     OriginMessage.Capture toCapture(Header header, int durationMs, MatchClock clock) {
-      long convertedMs = localUs != MatchClock.UNKNOWN && clock.isRunning() ? clock.convertPastUs(localUs) / 1000 : MatchClock.UNKNOWN;
-      return new OriginMessage.Capture(header.token, header.previousToken, matchMs, convertedMs, durationMs);
+      long convertedMs =
+          localUs != MatchClock.UNKNOWN && clock.isRunning()
+              ? clock.convertPastUs(localUs) / 1000
+              : MatchClock.UNKNOWN;
+      return new OriginMessage.Capture(
+          header.token, header.previousToken, matchMs, convertedMs, durationMs);
     }
   }
 

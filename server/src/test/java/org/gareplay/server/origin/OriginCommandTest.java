@@ -215,7 +215,7 @@ class OriginCommandTest {
             7,
             StreamFormat.BASIC,
             OriginMessage.PublisherState.READY,
-new OriginMessage.Capture(7, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 200),
+            new OriginMessage.Capture(7, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 200),
             0,
             0,
             0,

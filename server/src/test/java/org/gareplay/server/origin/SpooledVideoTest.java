@@ -45,7 +45,9 @@ class SpooledVideoTest extends ShortSegmentFixture {
     assertThat(timesMs)
         .noneMatch(timeMs -> timeMs > stoppedMs && timeMs - 200 < resumedMs)
         .anyMatch(timeMs -> timeMs > resumedMs);
-    assertThat(timesMs).filteredOn(timeMs -> timeMs <= stoppedMs).hasSize(ending.equals("remove") ? 15 : capturedCount);
+    assertThat(timesMs)
+        .filteredOn(timeMs -> timeMs <= stoppedMs)
+        .hasSize(ending.equals("remove") ? 15 : capturedCount);
   }
 
   @ParameterizedTest

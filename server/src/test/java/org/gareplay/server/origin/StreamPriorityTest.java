@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.gareplay.media.StreamFormat;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,5 +56,21 @@ class StreamPriorityTest extends ThreeReplicaFixture {
         .flatExtracting(node -> node.manifests)
         .extracting(manifest -> manifest.deadlineMs() - manifest.capturedAtMs())
         .allMatch(delayMs -> delayMs < VirtualCluster.PLAYOUT_DELAY_MS + 5 * fsyncMs + 10);
+  }
+
+  @Test
+  void shouldNotCountPunctualSegmentsThatFillTheWindowAsOverload() {
+    cluster.executeCommand(leaderId, new Command.RankStreams(List.of("live"))).requireOk();
+    cluster.format = StreamFormat.BASIC;
+    cluster.chunkBytes = 250_000;
+    cluster.capturing = true;
+    restartNode(VirtualCluster.PUBLISHER);
+    cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 100_000);
+    cluster.advanceMs(12_000);
+
+    assertThat(cluster.acknowledged)
+        .filteredOn(manifest -> manifest.durationMs() == 2000)
+        .hasSize(5);
+    assertThat(publishers).allMatch(node -> node.nodePublisher.getSpooledSegmentCount() <= 3);
   }
 }
