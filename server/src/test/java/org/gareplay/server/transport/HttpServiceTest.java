@@ -156,7 +156,8 @@ class HttpServiceTest {
                             .getConnectionMetaData()
                             .getConnector()
                             .getExecutor();
-                if (blockedCount.incrementAndGet() == pool.getMaxAvailableThreads()) {
+                if (blockedCount.incrementAndGet()
+                    == pool.getMaxThreads() - pool.getLeasedThreads()) {
                   exhausted.countDown();
                 }
                 released.await();
