@@ -274,14 +274,18 @@ final class FanFeed {
   private String publishChunks(CaptureChunk first) throws IOException {
     try (FeedSpool spool =
         new FeedSpool(replica, FeedSpool.createDirectory(replica.getOptions(), name))) {
+      StopFilter stops = new StopFilter(replica, name);
       CaptureChunk chunk = first;
       while (chunk != null) {
-        spool.addChunk(chunk, chunk.getDurationMs() == 0 && !released);
+        CaptureChunk admitted = stops.filterChunk(chunk);
+        if (admitted != null) {
+          spool.addChunk(admitted, chunk.getDurationMs() == 0 && !released);
+        }
         chunk = chunk.isEndOfSegment() && readState() != Clip.State.PUBLISHED ? null : readChunk();
       }
       String loss = cancelled ? "; video that was sent far ahead of real time was not saved" : "";
       spool.awaitSaved(() -> replicaStopping);
-      long unsavedMs = spool.getUnsavedMs();
+      long unsavedMs = spool.getUnsavedMs() + stops.getWithheldMs();
       return unsavedMs > 0
           ? loss + "; " + unsavedMs / 1000.0 + " s of its video were not saved"
           : loss;

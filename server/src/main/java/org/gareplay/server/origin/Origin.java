@@ -185,6 +185,13 @@ public final class Origin {
                 upload.createCommands(commands.drawStreamId(), time.getWallClockMs()), callback));
   }
 
+  /** Returns whether a stop of {@code stream} has ended within the latest {@code durationMs}. */
+  public boolean wasStoppedWithin(String stream, long durationMs) {
+    return state
+        .getStreamHistory()
+        .wasStopped(stream, time.getNowMs() - durationMs, Long.MAX_VALUE);
+  }
+
   /** Returns an unused stream id for {@link Upload#createCommands}. */
   public int drawStreamId() {
     return commands.drawStreamId();

@@ -152,6 +152,13 @@ public final class OriginReplica implements AutoCloseable {
     return callOrigin((nowUs, result) -> origin.uploadClip(nowUs, upload, result::complete));
   }
 
+  /** Blocks; see {@link Origin#wasStoppedWithin}. */
+  public boolean wasStoppedWithin(String stream, long durationMs) {
+    return NodeRunner.<Boolean>awaitResult(
+        callOrigin(
+            (nowUs, result) -> result.complete(origin.wasStoppedWithin(stream, durationMs))));
+  }
+
   /** Blocks; returns an unused stream id for {@link Upload#createCommands}. */
   public int drawStreamId() {
     return queryMatch(match -> origin.drawStreamId());

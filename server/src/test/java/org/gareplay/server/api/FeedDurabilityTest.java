@@ -166,6 +166,27 @@ class FeedDurabilityTest {
     assertThat(List.of(sendPiece(offset, freeBox), sendPiece(offset, freeBox))).containsOnly(410);
   }
 
+  @Test
+  void shouldDiscardABacklogThatWasFilmedDuringAStop() throws Exception {
+    int offset = VIDEO.length * 5 / 8;
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, offset))).isEqualTo(200);
+    waitUntil(() -> countSavedSegments() > 0);
+    origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    waitUntil(
+        () ->
+            origins
+                    .sendRequest(0, origins.adminToken, "GET clips/" + name + "/preview")
+                    .headers()
+                    .firstValueAsLong(FeedRoutes.AGE_HEADER)
+                    .orElse(0)
+                > 6000);
+    origins.requestAsOperator(0, "POST streams/" + name + "/resume");
+    assertThat(sendPiece(offset, Arrays.copyOfRange(VIDEO, offset, VIDEO.length))).isEqualTo(200);
+    assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
+    assertThat(origins.requestAsOperator(0, "GET streams").findPath("duration_ms").asInt())
+        .isLessThanOrEqualTo(4000);
+  }
+
   private int sendPiece(int offset, byte[] piece) throws Exception {
     return origins
         .sendRequest(0, fan, "POST feeds/" + name + "/data?offset=" + offset, piece)
