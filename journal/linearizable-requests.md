@@ -21,3 +21,6 @@ no listing, preview, ticket or export.
 ## Checks
 
 `LinearizabilityTest` fails for all 60 seeds at 1b9a51d0, with local reads and only its clip operations.
+
+The independent checker read three new records of 150 s, with 29,949 requests and 54 faults. No acknowledged segment got 404. One segment had
+two deadlines. One report of a revoked phone that did not stop was the recorder's: it had logged a process's exit 0.1 ms after its successor's start.

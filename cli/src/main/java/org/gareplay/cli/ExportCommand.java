@@ -1,5 +1,6 @@
 package org.gareplay.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,12 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--stream", paramLabel = "NAME", description = "Stream name (default: live).")
   private @Nullable String stream;
 
+  @Option(
+      names = "--stream-id",
+      paramLabel = "ID",
+      description = "A removed stream whose name was reused (default: the latest of the name).")
+  private int streamId;
+
   @Option(names = "--clip", paramLabel = "NAME", description = "Export this clip instead.")
   private @Nullable String clip;
 
@@ -44,22 +51,26 @@ final class ExportCommand implements Callable<Integer> {
     if (stream != null && clip != null) {
       throw new IllegalArgumentException("expected at most one of --stream and --clip");
     }
+    String streamName = stream == null ? "live" : stream;
+    ObjectNode result = Json.MAPPER.createObjectNode().put("file", file.toString());
     try (StagedPath staged = new StagedPath(file)) {
       VideoDownloader downloader = new VideoDownloader(api.connect(), rendition);
+      if (clip == null) {
+        result.set("stream_ids", downloader.listStreamIds(streamName));
+      }
       Remuxer.writeMp4(
           output -> {
             if (clip != null) {
               downloader.downloadClip(clip, output);
             } else {
-              downloader.downloadStream(stream == null ? "live" : stream, output);
+              downloader.downloadStream(streamName, streamId, output);
             }
           },
           clip == null ? null : downloader.getClipRange(clip),
           staged.getPath());
       staged.commitContent();
     }
-    api.printJson(
-        Json.MAPPER.createObjectNode().put("file", file.toString()).put("bytes", Files.size(file)));
+    api.printJson(result.put("bytes", Files.size(file)));
     return 0;
   }
 }

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.CommandException;
+import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.origin.MatchState;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class StreamRoutes {
       int playoutDelayMs,
       List<StreamView> streams,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StreamView> archived) {}
+
+  record SegmentList(int streamId, List<Integer> streamIds, List<SegmentView> segments) {}
 
   record OrderRequest(@Nullable List<@Nullable String> names) {}
 
@@ -118,15 +121,37 @@ final class StreamRoutes {
     int first = Requests.readQueryInteger(context, "first", 0, SegmentId.MAX_NUMBER, 0);
     int limit = Requests.readQueryInteger(context, "limit", 1, 500, 100);
     int rendition = readRendition(context);
-    List<SegmentView> segments =
+    int requestedId = readStreamId(context);
+    SegmentList segments =
         replica.queryMatch(
             match -> {
-              int streamId = match.getSavedStream(name).streamId();
-              return match.listSegments(new SegmentId(streamId, first, rendition), limit).stream()
-                  .map(segment -> SegmentView.describeSegment(name, match.readManifest(segment)))
-                  .toList();
+              int streamId = selectStreamId(match, name, requestedId);
+              return new SegmentList(
+                  streamId,
+                  match.listStreamIds(name),
+                  match.listSegments(new SegmentId(streamId, first, rendition), limit).stream()
+                      .map(
+                          segment -> SegmentView.describeSegment(name, match.readManifest(segment)))
+                      .toList());
             });
-    context.json(Map.of("segments", segments));
+    context.json(segments);
+  }
+
+  /** Returns 0 if the request means the latest stream of its name. */
+  private static int readStreamId(Context context) {
+    return Requests.readQueryInteger(context, "stream_id", 0, Integer.MAX_VALUE, 0);
+  }
+
+  private static int selectStreamId(MatchState match, String name, int requestedId) {
+    if (requestedId == 0) {
+      return match.getSavedStream(name).streamId();
+    }
+    if (!match.listStreamIds(name).contains(requestedId)) {
+      throw new CommandException(
+          CommandResult.Status.NOT_FOUND,
+          "stream_id is %d, expected one of %s".formatted(requestedId, match.listStreamIds(name)));
+    }
+    return requestedId;
   }
 
   static int readRendition(Context context) {
@@ -139,9 +164,10 @@ final class StreamRoutes {
     int number =
         Requests.parseInteger("number", context.pathParam("number"), 0, SegmentId.MAX_NUMBER);
     int rendition = readRendition(context);
+    int requestedId = readStreamId(context);
     SegmentId segment =
         replica.queryMatch(
-            match -> new SegmentId(match.getSavedStream(name).streamId(), number, rendition));
+            match -> new SegmentId(selectStreamId(match, name, requestedId), number, rendition));
     downloads.readSegments(
         List.of(segment),
         source -> {

@@ -36,8 +36,19 @@ public final class VideoDownloader {
         "clips/" + Names.checkClipName(name) + "/preview?rendition=" + rendition, output);
   }
 
-  /** Writes all segments that are saved when the download reaches the stream's end. */
-  public void downloadStream(String name, OutputStream output) throws IOException {
+  /** Returns the id of each stream that has had {@code name}, oldest first. */
+  public JsonNode listStreamIds(String name) throws IOException {
+    return client
+        .sendRequest("GET", "streams/" + Names.checkStreamName(name) + "/segments?limit=1", null)
+        .path("stream_ids");
+  }
+
+  /**
+   * Writes all segments that are saved when the download reaches the stream's end. A {@code
+   * requestedId} of 0 selects the stream that has {@code name} at the start.
+   */
+  public void downloadStream(String name, int requestedId, OutputStream output) throws IOException {
+    int streamId = requestedId;
     String path = "streams/" + Names.checkStreamName(name) + "/segments";
     Mp4Writer writer = new Mp4Writer(output);
     int nextNumber = 0;
@@ -45,10 +56,12 @@ public final class VideoDownloader {
     do {
       // The list is that of the top rendition, so a segment that lacks this one is an error.
       String query = "?limit=" + PAGE_SIZE + "&first=" + nextNumber;
-      page = client.sendRequest("GET", path + query, null).path("segments");
+      JsonNode response = client.sendRequest("GET", path + query + "&stream_id=" + streamId, null);
+      streamId = response.path("stream_id").asInt();
+      page = response.path("segments");
       for (JsonNode segment : page) {
         int number = segment.path("segment").asInt();
-        copySegment(path + "/" + number, writer);
+        copySegment(path + "/" + number, streamId, writer);
         nextNumber = number + 1;
       }
     } while (page.size() == PAGE_SIZE);
@@ -57,9 +70,10 @@ public final class VideoDownloader {
     }
   }
 
-  private void copySegment(String path, Mp4Writer writer) throws IOException {
+  private void copySegment(String path, int streamId, Mp4Writer writer) throws IOException {
     try {
-      writer.writeSegment(client.downloadBytes(path + "?rendition=" + rendition));
+      writer.writeSegment(
+          client.downloadBytes(path + "?rendition=" + rendition + "&stream_id=" + streamId));
     } catch (MalformedMediaException e) {
       throw new IOException(path + ": " + e.getMessage(), e);
     }

@@ -192,6 +192,11 @@ public final class MatchState {
     return former != null ? former : getStream(name);
   }
 
+  /** Returns the id of each stream that has had {@code name}, oldest first. */
+  public List<Integer> listStreamIds(String name) {
+    return streamHistory.listStreamIds(name);
+  }
+
   /** Returns the ended cameras that have left the directory without an operator, oldest first. */
   public List<Directory.Entry> listArchivedStreams() {
     return streamHistory.listFormerStreams().stream().filter(this::isArchived).toList();

@@ -4,6 +4,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -17,6 +19,7 @@ final class StreamHistory {
   /** The last entry of each name that has left the directory. An operator removed a stopped one. */
   private final Map<String, Directory.Entry> formerStreamsByName = new LinkedHashMap<>();
 
+  private final Map<String, Set<Integer>> streamIdsByName = new HashMap<>();
   private final Map<Integer, Long> endedAtMsByStreamId = new HashMap<>();
   private final Set<Integer> titledStreamIds = new HashSet<>();
 
@@ -32,6 +35,9 @@ final class StreamHistory {
         .forEach(entry -> formerStreamsByName.put(entry.name(), entry.withEnded(true)));
     for (Directory.Entry entry : next.streams()) {
       formerStreamsByName.remove(entry.name());
+      streamIdsByName
+          .computeIfAbsent(entry.name(), name -> new LinkedHashSet<>())
+          .add(entry.streamId());
       if (entry.ended()) {
         endedAtMsByStreamId.putIfAbsent(entry.streamId(), timeMs);
       } else {
@@ -86,5 +92,9 @@ final class StreamHistory {
   /** Returns whether the stream has ever had a title other than its name. */
   boolean wasTitled(int streamId) {
     return titledStreamIds.contains(streamId);
+  }
+
+  List<Integer> listStreamIds(String name) {
+    return List.copyOf(streamIdsByName.getOrDefault(name, Set.of()));
   }
 }

@@ -93,6 +93,7 @@ paths:
       operationId: listSegments
       summary: List saved segments in ascending order.
       parameters:
+        - $ref: "#/components/parameters/StreamId"
         - {name: first, in: query, schema: {type: integer, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
         - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
@@ -105,6 +106,8 @@ paths:
                 type: object
                 properties:
                   segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+                  stream_id: {type: integer}
+                  stream_ids: {type: array, items: {type: integer}, description: "All of this name, oldest first."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/streams/{name}/segments/{number}:
     parameters:
@@ -114,6 +117,7 @@ paths:
       operationId: getSegment
       summary: Download a saved segment, byte for byte as the camera produced it.
       parameters:
+        - $ref: "#/components/parameters/StreamId"
         - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
         "200": {$ref: "#/components/responses/Video"}
@@ -413,6 +417,7 @@ components:
     ticketToken: {type: http, scheme: bearer, description: A fan's ticket token.}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    StreamId: {name: stream_id, in: query, description: 0 is the latest stream of the name., schema: {type: integer, default: 0}}
     Title: {name: title, in: query, schema: {$ref: "#/components/schemas/Title"}}
   requestBodies:
     Title:

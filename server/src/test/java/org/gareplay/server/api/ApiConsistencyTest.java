@@ -1,7 +1,10 @@
 package org.gareplay.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.Upload;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -222,6 +226,35 @@ class ApiConsistencyTest {
 
     origins.requestAsOperator(0, "POST clips/selfie/withdraw");
     assertThat(requestStatus(0, token, "GET clips/selfie/thumbnail", "")).isEqualTo(404);
+  }
+
+  @Test
+  void shouldDownloadARemovedStreamAfterItsNameIsReused() throws Exception {
+    int removedId = origins.publishRecording("roof", recording).get(0).segment().streamId();
+    VideoDownloader downloader =
+        new VideoDownloader(new OriginApiClient(origins.venue, origins.keys), 0);
+    byte[] expected = downloadRoof(downloader, 0);
+    origins.requestAsOperator(0, "POST streams/roof/stop");
+    LoopbackOrigins.waitUntil(
+        () -> requestStatus(0, origins.adminToken, "DELETE streams/roof", "") == 200);
+    origins
+        .servers[0]
+        .getReplica()
+        .executeCommand(new Command.ConfigureStream("roof", recording.format()));
+
+    assertThat(downloader.listStreamIds("roof"))
+        .extracting(id -> id.asInt())
+        .hasSize(2)
+        .startsWith(removedId);
+    assertThat(downloadRoof(downloader, removedId)).isEqualTo(expected);
+    assertThatThrownBy(() -> downloadRoof(downloader, 0)).hasMessageContaining("no saved segment");
+    assertThatThrownBy(() -> downloadRoof(downloader, removedId ^ 1)).hasMessageContaining("404");
+  }
+
+  private static byte[] downloadRoof(VideoDownloader downloader, int streamId) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    downloader.downloadStream("roof", streamId, output);
+    return output.toByteArray();
   }
 
   private static String issueTicket(int seat) throws Exception {

@@ -11,6 +11,7 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The titles and ends of cameras. The cluster's stream {@code live} stands in for a fan's. */
 class CameraLifecycleTest {
@@ -206,6 +207,20 @@ class CameraLifecycleTest {
     cluster.advanceMs(100);
 
     assertThat(cluster.edge.findClip("first").withdrawn()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Only a directory entry hides replays, and the directory is full")
+  void shouldStopAnArchivedCameraWhileTheDirectoryIsFull() {
+    cluster.advanceMs(4100);
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(180_000);
+    for (int index = 0; index < Directory.MAX_STREAM_COUNT; index++) {
+      executeCommand(new Command.ConfigureStream("camera-" + index, StreamFormat.BASIC));
+    }
+
+    assertThat(cluster.executeCommand(0, new Command.SetStreamStopped("live", true)).status())
+        .isEqualTo(CommandResult.Status.OK);
   }
 
   private void startFanCamera() {
