@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,13 +30,17 @@ final class ClipCatalogue {
     PLAYABLE,
     CAMERA_STOPPED,
     WITHDRAWN,
-    /** The phone has not received its entry, or has dropped its copy. */
+    /**
+     * The phone has not received its entry, has dropped its copy, or may have missed its
+     * withdrawal.
+     */
     UNKNOWN
   }
 
   private final Map<String, ClipEntry> entriesByName = new HashMap<>();
   private final Map<ClipEntry.Rank, Set<ClipEntry>> entriesByRank =
       new EnumMap<>(ClipEntry.Rank.class);
+  private final Set<String> unconfirmedNames = new HashSet<>();
   private final ClipThumbnails thumbnails = new ClipThumbnails();
   private Directory directory = Directory.EMPTY;
   private long matchId;
@@ -61,6 +66,7 @@ final class ClipCatalogue {
       return;
     }
     selectMatch(entry.matchId());
+    setConfirmed(entry.name(), true);
     ClipEntry replaced = entriesByName.get(entry.name());
     if (replaced != null) {
       if (replaced.sequence() >= entry.sequence()) {
@@ -77,9 +83,17 @@ final class ClipCatalogue {
     notifyAll();
   }
 
+  synchronized void setConfirmed(String name, boolean confirmed) {
+    if (confirmed ? unconfirmedNames.remove(name) : unconfirmedNames.add(name)) {
+      version++;
+      notifyAll();
+    }
+  }
+
   synchronized void awaitEntry(String name, long timeoutMs) throws InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    while (!entriesByName.containsKey(name) && deadlineNs - System.nanoTime() > 0) {
+    while (getClipAvailability(name) == Availability.UNKNOWN
+        && deadlineNs - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
     }
   }
@@ -122,7 +136,7 @@ final class ClipCatalogue {
 
   synchronized Availability getClipAvailability(String name) {
     ClipEntry entry = entriesByName.get(name);
-    if (entry == null) {
+    if (entry == null || unconfirmedNames.contains(name)) {
       return Availability.UNKNOWN;
     }
     if (entry.withdrawn()) {
@@ -149,6 +163,7 @@ final class ClipCatalogue {
     if (matchId != newMatchId) {
       matchId = newMatchId;
       entriesByName.clear();
+      unconfirmedNames.clear();
       entriesByRank.clear();
       thumbnails.removeAllThumbnails();
     }

@@ -172,6 +172,11 @@ final class FanSession implements PhoneListener {
   }
 
   @Override
+  public synchronized void onClipConfirmationChanged(String clip, boolean confirmed) {
+    catalogue.setConfirmed(clip, confirmed);
+  }
+
+  @Override
   public synchronized void onCatalogueChanged(ClipEntry clip) {
     catalogue.applyEntry(clip);
     Segment start =

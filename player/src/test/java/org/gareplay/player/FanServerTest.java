@@ -273,6 +273,19 @@ class FanServerTest {
   }
 
   @Test
+  void unconfirmedClipIsNotServedFromItsDownload() throws Exception {
+    var clip = client.publishClip(1, "goal", "Goal", false);
+    var segment = startClipRequest("/clips/goal/segments/1.m4s");
+    client.deliverClipSegment(clip, 0, segments.get(2));
+    assertThat(segment.get().statusCode()).isEqualTo(200);
+
+    client.reportConfirmation("goal", false);
+    assertThat(fetchText("/clips/goal/segments/1.m4s").statusCode()).isEqualTo(404);
+    client.reportConfirmation("goal", true);
+    assertThat(fetchText("/clips/goal/thumbnail.mp4").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void clipPlaylistStartsAtInPointAndEndsAtOutPoint() throws Exception {
     var clip =
         client.publishClip(

@@ -158,6 +158,10 @@ final class ScriptedClient implements GaReplayClient {
     return clip;
   }
 
+  void reportConfirmation(String clip, boolean confirmed) {
+    listener.onClipConfirmationChanged(clip, confirmed);
+  }
+
   void reportFailure(PhoneListener.Failure failure) {
     enrolled = false;
     listener.onFailure(failure);

@@ -59,6 +59,11 @@ public final class ListenerQueue implements RenditionListener {
   private final Deque<PlayedSegment> liveSegments = new ArrayDeque<>();
   private final Deque<RequestedSegment> requestedSegments = new ArrayDeque<>();
 
+  /**
+   * The answers that belong before the pending directory, which gives their names another meaning.
+   */
+  private final Deque<RequestedSegment> outdatedSegments = new ArrayDeque<>();
+
   /** By clip, the latest cancellation that the protocol thread has not applied. */
   private final Map<String, Long> cancellationIds = new HashMap<>();
 
@@ -178,7 +183,11 @@ public final class ListenerQueue implements RenditionListener {
 
   private boolean removeClipEvents(String clip) {
     boolean removed = requestedSegments.removeIf(requested -> clip.equals(requested.clip));
-    requestedBytes = requestedSegments.stream().mapToLong(RequestedSegment::sizeBytes).sum();
+    removed |= outdatedSegments.removeIf(requested -> clip.equals(requested.clip));
+    requestedBytes =
+        Stream.concat(outdatedSegments.stream(), requestedSegments.stream())
+            .mapToLong(RequestedSegment::sizeBytes)
+            .sum();
     return removed;
   }
 
@@ -244,11 +253,30 @@ public final class ListenerQueue implements RenditionListener {
       liveSegments.clear();
       outdatedRangeCount = skippedRanges.size();
     }
+    if (isOtherMatch(previous)
+        || previous.streams().stream()
+            .anyMatch(stream -> findChange(previous, stream.name()) != null)) {
+      outdatedSegments.addAll(requestedSegments);
+      requestedSegments.clear();
+    }
     updateState(Directory.class, listener -> listener.onDirectoryChanged(directory));
   }
 
   @Override
+  public synchronized void onClipConfirmationChanged(String clip, boolean confirmed) {
+    updateState(
+        getConfirmationKey(clip), listener -> listener.onClipConfirmationChanged(clip, confirmed));
+  }
+
+  /** No clip's name has a space. */
+  private static String getConfirmationKey(String clip) {
+    return clip + " confirmation";
+  }
+
+  @Override
   public synchronized void onCatalogueChanged(ClipEntry clip) {
+    state.remove(getConfirmationKey(clip.name()));
+    stateChanges.remove(getConfirmationKey(clip.name()));
     updateState(clip.name(), listener -> listener.onCatalogueChanged(clip));
     if (clip.withdrawn() && !failedClips.contains(clip.name()) && removeClipEvents(clip.name())) {
       onClipFailed(clip.name(), RequestFailure.CLIP_WITHDRAWN);
@@ -337,6 +365,9 @@ public final class ListenerQueue implements RenditionListener {
   }
 
   private synchronized @Nullable Event pollEvent() {
+    if (!outdatedSegments.isEmpty()) {
+      return pollRequestedSegment(outdatedSegments);
+    }
     if (!stateChanges.isEmpty() && outdatedRangeCount == 0) {
       Object key = stateChanges.keySet().iterator().next();
       deliveredDirectory = key.equals(Directory.class) ? latestDirectory : deliveredDirectory;
@@ -362,12 +393,16 @@ public final class ListenerQueue implements RenditionListener {
       return listener -> listener.onSegmentPlayed(played);
     }
     if (!requestedSegments.isEmpty()) {
-      RequestedSegment requested = requestedSegments.remove();
-      requestedBytes -= requested.sizeBytes;
-      return requested.event;
+      return pollRequestedSegment(requestedSegments);
     }
     dispatching = false;
     return null;
+  }
+
+  private Event pollRequestedSegment(Deque<RequestedSegment> queue) {
+    RequestedSegment requested = queue.remove();
+    requestedBytes -= requested.sizeBytes;
+    return requested.event;
   }
 
   private static void notifyListener(PhoneListener listener, Event event) {

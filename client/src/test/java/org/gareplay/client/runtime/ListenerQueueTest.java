@@ -141,4 +141,17 @@ class ListenerQueueTest {
 
     assertThat(events).containsExactly("0 FULL 1", "1 KEY_ONLY 1");
   }
+
+  @Test
+  void requestedSegmentsOfAMatchPrecedeTheNextMatchsDirectory() {
+    queue.addListener(recorder);
+    executor.runTasks();
+    queue.onDirectoryChanged(new Directory(1, 7, 2000, List.of()));
+    executor.runTasks();
+    queue.onSegmentFetched("live", 10, new byte[1]);
+    queue.onDirectoryChanged(new Directory(2, 8, 2000, List.of()));
+    executor.runTasks();
+
+    assertThat(events).containsExactly("directory 1", "fetched 10", "directory 2");
+  }
 }

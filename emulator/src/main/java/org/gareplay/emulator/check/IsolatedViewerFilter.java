@@ -2,15 +2,18 @@ package org.gareplay.emulator.check;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Offline;
 import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.emulator.history.PhoneFaults;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the {@code offline} event of a phone that only loses its links, until it stops or
@@ -21,6 +24,7 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
   private final PhoneFaults faults = new PhoneFaults();
   private final Set<Integer> phonesWithSchedule = new HashSet<>();
   private final Map<Integer, Offline> deferredEvents = new HashMap<>();
+  private final Map<String, Captured> latestCaptures = new HashMap<>();
 
   IsolatedViewerFilter(Consumer<HistoryEvent> sink) {
     this.sink = sink;
@@ -41,6 +45,10 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
     }
     if (event instanceof Played played) {
       phonesWithSchedule.add(played.phone());
+    } else if (event instanceof Captured captured) {
+      if (hasNumberJumped(latestCaptures.put(captured.stream(), captured), captured)) {
+        List.copyOf(deferredEvents.keySet()).forEach(phone -> endSession(phone, captured.timeUs()));
+      }
     } else if (event instanceof Online online) {
       deferredEvents.remove(online.phone());
     } else if (event instanceof Fault fault) {
@@ -49,6 +57,15 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
           .forEach(phone -> endSession(phone, fault.timeUs()));
     }
     sink.accept(event);
+  }
+
+  /**
+   * Numbers outrun the time after a jump of match time, which an isolated phone cannot learn of.
+   */
+  private static boolean hasNumberJumped(@Nullable Captured previous, Captured captured) {
+    return previous != null
+        && 1000L * captured.durationMs() * (captured.segment() - previous.segment() - 1)
+            > captured.timeUs() - previous.timeUs();
   }
 
   private void endSession(int phone, long timeUs) {

@@ -150,7 +150,10 @@ public final class Planner {
         ground.listBlocks(), run.sampleSize(), budget.getDurationS(), VENUE_FILE_NAME);
   }
 
-  /** Returns the result of the first seed that misses the target, or else of seed 1. */
+  /**
+   * Returns the result of the first seed that misses the target, or else of seed 1, with the
+   * violations of all.
+   */
   private WidthResult simulateRun(Run run, String directoryName, int threadCount)
       throws IOException, InterruptedException {
     int jobCount = Math.max(1, Math.min(threadCount, budget.getSeedCount()));
@@ -169,7 +172,9 @@ public final class Planner {
     if (!misses.isEmpty() && misses.size() < results.size()) {
       marginalRuns.put(run, (long) results.size() - misses.size());
     }
-    return (misses.isEmpty() ? results : misses).get(0);
+    return (misses.isEmpty() ? results : misses)
+        .get(0)
+        .withViolationCount(results.stream().mapToLong(WidthResult::violationCount).sum());
   }
 
   private WidthResult simulateSeed(Run run, int seed, String directoryName, int threadCount)

@@ -114,6 +114,10 @@ public record WidthResult(
     return stands.stream().allMatch(stand -> stand.mayMeetTarget(targetMbps));
   }
 
+  WidthResult withViolationCount(long count) {
+    return new WidthResult(run, towerPeakMbps, count, blockScores, total, stands);
+  }
+
   double getWorstStandMbps() {
     return stands.stream().mapToDouble(Stand::playedMbps).min().orElseThrow();
   }

@@ -384,6 +384,29 @@ class HistoryCheckerTest {
     assertBroken(Promise.PLAYOUT, "none of 6");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 1", "305, 0"})
+  void phoneWithoutLinksOwesOnlyTheNumbersOfItsSchedule(int segment, int expectedCount) {
+    history
+        .addEvent(
+            new HistoryEvent.Fault(
+                9_000_000, "cut", false, List.of(1), List.of(), List.of("radio_rx", "tower")))
+        .addOffline(9000, 1)
+        .addOffline(9000, 0)
+        .addEvent(
+            new HistoryEvent.Captured(
+                12_000_000, "live", segment, 2000, true, TestHistory.createRenditions(segment)))
+        .addEvent(
+            new Published(
+                12_000_000,
+                "live",
+                segment,
+                createHash(segment),
+                createKeyHash(segment),
+                14_000_000));
+    assertThat(findViolations()).hasSize(expectedCount);
+  }
+
   private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {
     history
         .removePlayed(1, 2)

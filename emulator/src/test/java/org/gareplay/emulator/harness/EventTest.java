@@ -10,6 +10,7 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventTest extends HarnessFixture {
   @Test
@@ -249,5 +250,17 @@ class EventTest extends HarnessFixture {
     assertThat(finishRun().json().path("warnings").toString()).contains("events.0 outlasted");
     assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40))
         .allMatch(event -> event.timeUs() == 4_020_000);
+  }
+
+  @Test
+  @ExpectedToFail("Overlapping set events are validated without their targets")
+  void setEventsOnDifferentClusters_doNotConflict() throws IOException {
+    startRun(
+        """
+        {'at_s': 2, 'action': 'set', 'values': {'phones.loss.0': 0.25}, 'target': {'clusters': [0]}},
+        {'at_s': 3, 'action': 'set', 'values': {'phones.loss.1': 0.15}, 'target': {'clusters': [1]}}""",
+        "phones.loss=[0.1, 0.3]");
+    finishRun();
+    assertThat(readEvents(HistoryEvent.Fault.class)).hasSize(2);
   }
 }

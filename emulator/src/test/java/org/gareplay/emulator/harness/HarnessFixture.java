@@ -33,7 +33,9 @@ abstract class HarnessFixture {
 
   @AfterEach
   void closeHarness() throws IOException {
-    harness.close();
+    if (harness != null) {
+      harness.close();
+    }
   }
 
   /** Starts a run and forgets the initial starts. Single quotes stand for double quotes. */

@@ -86,6 +86,12 @@ public interface PhoneListener {
    */
   default void onCatalogueChanged(ClipEntry clip) {}
 
+  /**
+   * Reports that a missed entry may have withdrawn {@code clip}, so that the app must not play its
+   * own copy, or that an edge has confirmed it. A new entry for the clip confirms it too.
+   */
+  default void onClipConfirmationChanged(String clip, boolean confirmed) {}
+
   /** Reports that this phone became a head on its own evidence that another has failed. */
   default void onHeadReplaced(int replacedPhoneId) {}
 

@@ -16,7 +16,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record Frame(
     int senderId, int block, boolean fromHead, int powerDbm, int clockUs, FrameBody body) {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
   private static final int HEADER_BYTES = 13;
   private static final int CHECKSUM_BYTES = 4;
   private static final int HEAD_FLAG = 0x80;

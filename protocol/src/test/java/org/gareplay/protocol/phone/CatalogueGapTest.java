@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import java.util.Map;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -82,6 +83,20 @@ class CatalogueGapTest {
 
     assertThat(listWithdrawnFlags("goal")).containsExactly(false);
     assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
+  void shouldReportThatClipIsUnconfirmedUntilEdgeAnswers() {
+    member.running = false;
+    resumeAfterCatalogueGap();
+    member.towerConnected = false;
+    network.runFor(5 * SECOND_US);
+    assertThat(member.clipConfirmations).containsExactly(Map.entry("goal", false));
+
+    member.towerConnected = true;
+    network.runFor(10 * SECOND_US);
+    assertThat(member.clipConfirmations)
+        .containsExactly(Map.entry("goal", false), Map.entry("goal", true));
   }
 
   @Test

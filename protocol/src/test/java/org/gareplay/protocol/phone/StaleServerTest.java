@@ -87,4 +87,20 @@ class StaleServerTest {
     assertThat(phone.directories).map(Directory::matchId).containsOnly(origin.getMatchId());
     assertThat(phone.getStatus().protocolTimeUs()).isEqualTo(timeUs);
   }
+
+  @Test
+  void shouldKeepMatchLearnedByRadioAgainstStaleEdge() {
+    SignedRecord outdated = origin.publishDirectory(false);
+    KeyGrant.Sealed grant = origin.sealGrant(network.createConfig(0, 1).ticket(), 0);
+    origin.publishNextMatch();
+    TestPhone phone = network.addMember();
+    phone.receiveRecord(origin.publishDirectory(false));
+
+    phone.receiveTowerMessage(
+        0, new DownlinkMessage.TimeReply(phone.getLocalUs(), 0, FeedState.STALE).toBytes());
+    phone.receiveTowerMessage(0, new DownlinkMessage.KeyDelivery(grant).toBytes());
+    phone.receiveTowerMessage(0, new DownlinkMessage.RecordDelivery(outdated, 0).toBytes());
+
+    assertThat(phone.directories).map(Directory::matchId).containsOnly(origin.getMatchId());
+  }
 }

@@ -84,6 +84,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   /** Selects the frames of other phones that can reach this one. */
   public Predicate<Frame> receiveFilter = frame -> true;
 
+  public final List<Map.Entry<String, Boolean>> clipConfirmations = new ArrayList<>();
+
   /** Replaces each frame that this phone sends; null drops it. */
   public UnaryOperator<Frame> transmitFilter = frame -> frame;
 
@@ -383,6 +385,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
                     || directory.getRank(latestDirectory.findStream(stream).streamId()) < 0);
     latestDirectory = directory;
     directories.add(directory);
+  }
+
+  @Override
+  public void onClipConfirmationChanged(String clip, boolean confirmed) {
+    clipConfirmations.add(Map.entry(clip, confirmed));
   }
 
   @Override

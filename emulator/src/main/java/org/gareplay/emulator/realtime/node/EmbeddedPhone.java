@@ -119,6 +119,11 @@ public final class EmbeddedPhone {
     }
 
     @Override
+    public void onClipConfirmationChanged(String clip, boolean confirmed) {
+      listeners.onClipConfirmationChanged(clip, confirmed);
+    }
+
+    @Override
     public void onHeadReplaced(int replacedPhoneId) {
       historyListener.onHeadReplaced(replacedPhoneId);
     }

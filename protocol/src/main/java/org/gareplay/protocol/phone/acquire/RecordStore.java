@@ -182,6 +182,10 @@ public final class RecordStore {
     edgeStale = stale;
   }
 
+  private boolean mayEdgeReplaceMatch() {
+    return !edgeStale || (!matchConfirmed && directoryRecord == null);
+  }
+
   /** Applies a grant, and returns false if it is outdated or not the answer to {@code nonce}. */
   public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
     KeyGrant grant = sealed.openGrant(ticket, nonce);
@@ -189,7 +193,7 @@ public final class RecordStore {
       return false;
     }
     if (grant.matchId() != keys.getMatchId()) {
-      if (matchConfirmed && edgeStale && nonce == DownlinkMessage.KeyDelivery.NONCE) {
+      if (!mayEdgeReplaceMatch() && nonce == DownlinkMessage.KeyDelivery.NONCE) {
         return false;
       }
       replaceKeyChain(grant.matchId());
@@ -212,7 +216,7 @@ public final class RecordStore {
             ? update.version() > directory.version()
             : directoryRecord == null;
     KeyChain candidate = keys.createChainFor(record.getMatchId());
-    if (((fromEdge && !(matchConfirmed && edgeStale)) || (newer && !matchConfirmed))
+    if (((fromEdge && mayEdgeReplaceMatch()) || (newer && !matchConfirmed))
         && record.getKeyIndex() == 0
         && canVerify(fromEdge)
         && candidate.acceptRecord(record)) {
@@ -324,12 +328,17 @@ public final class RecordStore {
       directoryRecord = record;
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
-      boolean changed = catalogue.addEntry(clip, record);
+      boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
+      boolean changed =
+          catalogue.addEntry(clip, record, name -> listener.onClipConfirmationChanged(name, false));
       if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) {
         requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
       }
       if (catalogue.findClip(clip.name()) != null) {
         requests.cancelRequest(RecordKey.forClipName(clip.name()));
+        if (wasUnconfirmed && !changed) {
+          listener.onClipConfirmationChanged(clip.name(), true);
+        }
       }
       if (changed) {
         removeWithdrawnUpload(clip);

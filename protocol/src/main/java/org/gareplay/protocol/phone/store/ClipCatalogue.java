@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
@@ -65,14 +66,21 @@ public final class ClipCatalogue {
         || (lookedUp && findClip(clip.name()) == null);
   }
 
-  /** Adds a verified entry, and returns whether it is newer than the one held for its name. */
-  public boolean addEntry(ClipEntry clip, SignedRecord record) {
+  /**
+   * Adds a verified entry, and returns whether it is newer than the one held for its name.
+   *
+   * @param unconfirmedListener receives each clip that the entry shows to be unconfirmed
+   */
+  public boolean addEntry(
+      ClipEntry clip, SignedRecord record, Consumer<String> unconfirmedListener) {
     recentRecords.put(clip.sequence(), record);
     int oldestExcluded = recentRecords.lastKey() - ClipEntry.SYNCHRONISED_COUNT;
     if (sequence < oldestExcluded) {
       for (ClipEntry older : clipsByName.values()) {
-        if (!older.withdrawn() && older.sequence() <= oldestExcluded) {
-          unconfirmedNames.put(older.sequence(), older.name());
+        if (!older.withdrawn()
+            && older.sequence() <= oldestExcluded
+            && unconfirmedNames.put(older.sequence(), older.name()) == null) {
+          unconfirmedListener.accept(older.name());
         }
       }
       sequence = oldestExcluded;
