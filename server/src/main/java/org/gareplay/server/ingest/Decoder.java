@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,7 @@ final class Decoder implements AutoCloseable {
   /** Stereo, 16 bits. */
   static final int BYTES_PER_SAMPLE = 4;
 
-  static final String UNUSABLE_AUDIO =
-      " lacks the selected audio, or has a track that ffmpeg cannot decode";
+  static final String UNUSABLE_AUDIO = " lacks the selected audio, or ffmpeg cannot decode it";
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
@@ -49,6 +49,8 @@ final class Decoder implements AutoCloseable {
   private final AudioSocket socket = new AudioSocket();
   private final FfmpegProcess process;
   private final Channel<DecoderLog.Event> events = new Channel<>(AUDIO_QUEUE_LENGTH);
+  private final DecoderLog log = new DecoderLog(events::addItem);
+  private final AtomicInteger audioHash = new AtomicInteger();
   private final Channel<byte[]> pictures = new Channel<>(PICTURE_QUEUE_LENGTH);
   private final Channel<ByteBuffer> audio = new Channel<>(AUDIO_QUEUE_LENGTH);
   private @Nullable ByteBuffer unreadAudio = ByteBuffer.allocate(0);
@@ -68,7 +70,7 @@ final class Decoder implements AutoCloseable {
     stallTimeout = input.stallTimeout();
     tracks = new TrackMonitor(input.audioStream() != null);
     timeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
-    DecoderLog log = new DecoderLog(events::addItem);
+
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
     try {
       process =
@@ -100,6 +102,11 @@ final class Decoder implements AutoCloseable {
   /** Returns whether {@link #readFrame} has returned the last frame. */
   boolean hasEnded() {
     return ended;
+  }
+
+  /** Returns a value that changes when the input's audio tracks may have changed. */
+  int getAudioHash() {
+    return audioHash.get();
   }
 
   boolean hasEndedCleanly() {
@@ -204,6 +211,7 @@ final class Decoder implements AutoCloseable {
     }
     if (event instanceof DecoderLog.Opened opened) {
       source = opened.source();
+      audioHash.set(log.getAudioHash());
       if (stallTimeout != null) {
         timeout = FIRST_PICTURE_TIMEOUT;
         stallTimeout = stallTimeout.plusNanos(isFinite() ? 0 : 1000 * source.getFragmentUs());
@@ -215,6 +223,9 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
       throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
+    } else if (event instanceof DecoderLog.UndeclaredAudio
+        || event instanceof DecoderLog.ProgramChange) {
+      audioHash.incrementAndGet();
     } else if (event instanceof DecoderLog.Forgery) {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }

@@ -49,7 +49,7 @@ final class DecoderLog {
   private static final Pattern UNUSABLE_AUDIO =
       Pattern.compile(
           FfmpegProcess.LOG_CONTEXT
-              + "\\[(error|fatal)] (Decoder .{0,60}not found|Decoding requested, but no decoder"
+              + "\\[(error|fatal)] (Decoder .{0,60}not found for input stream #0:(?<index>\\d{1,4})|Decoding requested, but no decoder"
               + "|(Stream map|Failed to set value) '0:a|input channel \\S+ not available)");
 
   /** libsrt writes to standard error itself. */
@@ -62,7 +62,7 @@ final class DecoderLog {
   /** The input is open. */
   record Opened(SourceDescription source) implements Event {}
 
-  /** The selected audio track or channel is absent, or a track has no decoder. */
+  /** The selected audio track or channel is absent, or has no decoder. */
   record UnusableAudio() implements Event {}
 
   /** A decoder has refused a packet. */
@@ -90,6 +90,7 @@ final class DecoderLog {
   private final Consumer<Event> listener;
   private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
+  private int audioHash;
   private int wrongNonceCount;
   private double framesPerSecond;
   private long timestampUs;
@@ -100,6 +101,11 @@ final class DecoderLog {
 
   DecoderLog(Consumer<Event> listener) {
     this.listener = listener;
+  }
+
+  /** Identifies the audio tracks' codecs and layouts, once {@link Opened} has been reported. */
+  int getAudioHash() {
+    return audioHash;
   }
 
   /** Returns an empty audio source. As the second input, it ends the first one's description. */
@@ -120,7 +126,11 @@ final class DecoderLog {
   }
 
   void parseLine(String line) {
-    if (UNUSABLE_AUDIO.matcher(line).lookingAt()) {
+    Matcher unusable = UNUSABLE_AUDIO.matcher(line);
+    if (unusable.lookingAt()
+        && !line.startsWith("[vist")
+        && (unusable.group("index") == null
+            || source.audioIndexes().contains(Integer.parseInt(unusable.group("index"))))) {
       listener.accept(new UnusableAudio());
     }
     if (!opened) {
@@ -150,6 +160,9 @@ final class DecoderLog {
       listener.accept(new Opened(source));
     } else {
       source = source.withLine(line);
+      if (line.contains(": Audio: ")) {
+        audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9} kb/s", "").hashCode();
+      }
     }
   }
 

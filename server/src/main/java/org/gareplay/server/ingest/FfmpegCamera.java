@@ -62,6 +62,7 @@ public final class FfmpegCamera implements Camera {
   private boolean everOpened;
   private int lateTrackCount;
   private boolean muted;
+  private int unusableAudioHash;
   private volatile boolean knownLive;
   private volatile boolean closed;
 
@@ -146,6 +147,10 @@ public final class FfmpegCamera implements Camera {
         Decoder decoder = pipeline.getDecoder();
         everOpened |= decoder.isOpened();
         knownLive |= decoder.isOpened() && !decoder.isFinite();
+        boolean audioChanged = muted && decoder.getAudioHash() != unusableAudioHash;
+        if (audioChanged) {
+          decoder.close(); // The encoders still complete their segment.
+        }
         // The playlist of a live stream that has ended is a recording, which would start again.
         if (chunk != null
             && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
@@ -158,7 +163,7 @@ public final class FfmpegCamera implements Camera {
           }
           continue;
         }
-        problem = input.name() + " has ended";
+        problem = input.name() + (audioChanged ? " has changed its audio tracks" : " has ended");
       } catch (InvalidVideoException | EncoderFailedException e) {
         problem = String.valueOf(e.getMessage());
         everOpened |= pipeline.getDecoder().isOpened();
@@ -204,6 +209,7 @@ public final class FfmpegCamera implements Camera {
     boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
     if (problem.endsWith(Decoder.UNUSABLE_AUDIO) && !muted) {
+      unusableAudioHash = pipeline.getDecoder().getAudioHash();
       return input.withAudio(null, AudioChannels.FIRST_PAIR);
     }
     return lateTrackCount > 1 ? input.withOptions(LONG_PROBE_OPTIONS) : input;

@@ -169,7 +169,10 @@ final class FfmpegProcess implements AutoCloseable {
     String error = new String(trial.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
     if (trial.onExit().join().exitValue() != 0) {
       LOGGER.atWarn().addKeyValue("reason", error).log("cannot run {} in its sandbox", program);
-      throw new FfmpegMissingException("cannot run " + program + " in its sandbox");
+      throw new FfmpegMissingException(
+          "cannot run "
+              + program
+              + " in its sandbox, which admits no wrapper script and needs a cache directory without noexec");
     }
     if (CONFINABLE_PROGRAMS.add(program)
         && (!Platform.isLinux() || error.startsWith(Sandbox.UNAVAILABLE))) {

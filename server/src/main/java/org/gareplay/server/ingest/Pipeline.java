@@ -43,6 +43,7 @@ final class Pipeline implements AutoCloseable {
   private final RewindFilter rewindFilter;
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private @Nullable OverloadGuard overloadGuard;
+  private @Nullable Boolean untimed;
   private long untimedPictureCount;
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
   private final Deque<HeldPicture> pictures = new ArrayDeque<>();
@@ -185,7 +186,15 @@ final class Pipeline implements AutoCloseable {
   }
 
   private boolean isUntimed() {
-    return input.stallTimeout() != null && decoder.getSource().isUntimed();
+    if (untimed == null) {
+      SourceDescription source = decoder.getSource();
+      boolean mayBeRecording = input.url().startsWith("http") && !source.format().equals("mpjpeg");
+      untimed =
+          input.stallTimeout() != null
+              && source.isUntimed()
+              && !(mayBeRecording && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT));
+    }
+    return untimed;
   }
 
   private void handleWait(long waitedUs) {

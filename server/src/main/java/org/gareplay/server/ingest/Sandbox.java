@@ -89,13 +89,14 @@ final class Sandbox {
     builder
         .command()
         .add(findCodeSource(Sandbox.class) + File.pathSeparator + findCodeSource(Native.class));
-    builder.command().add("-Djna.tmpdir=" + System.getProperty("java.io.tmpdir"));
+
     builder.command().add(Sandbox.class.getName());
     builder.command().addAll(command);
     builder
         .environment()
         .keySet()
-        .retainAll(Set.of("PATH", "LD_LIBRARY_PATH", "LANG", "LC_ALL", "LC_CTYPE"));
+        .retainAll(
+            Set.of("PATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
   }
 

@@ -172,6 +172,16 @@ class FeedDurabilityTest {
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, offset))).isEqualTo(200);
     waitUntil(() -> countSavedSegments() > 0);
     origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    waitUntilPreviewAge(6000);
+    origins.requestAsOperator(0, "POST streams/" + name + "/resume");
+    waitUntilPreviewAge(7000);
+    assertThat(sendPiece(offset, Arrays.copyOfRange(VIDEO, offset, VIDEO.length))).isEqualTo(200);
+    assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
+    assertThat(origins.requestAsOperator(0, "GET streams").findPath("duration_ms").asInt())
+        .isLessThanOrEqualTo(4000);
+  }
+
+  private void waitUntilPreviewAge(long ageMs) throws Exception {
     waitUntil(
         () ->
             origins
@@ -179,12 +189,7 @@ class FeedDurabilityTest {
                     .headers()
                     .firstValueAsLong(FeedRoutes.AGE_HEADER)
                     .orElse(0)
-                > 6000);
-    origins.requestAsOperator(0, "POST streams/" + name + "/resume");
-    assertThat(sendPiece(offset, Arrays.copyOfRange(VIDEO, offset, VIDEO.length))).isEqualTo(200);
-    assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
-    assertThat(origins.requestAsOperator(0, "GET streams").findPath("duration_ms").asInt())
-        .isLessThanOrEqualTo(4000);
+                > ageMs);
   }
 
   private int sendPiece(int offset, byte[] piece) throws Exception {

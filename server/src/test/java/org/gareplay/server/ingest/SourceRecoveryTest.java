@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,9 +173,10 @@ class SourceRecoveryTest {
     assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isBetween(13_900, 14_100);
   }
 
-  @Test
-  void endsWithARecordingThatHasASizeButNoDuration() throws IOException {
-    byte[] file = createStream(2, "-f mpegts");
+  @ParameterizedTest
+  @ValueSource(strings = {"-f mpegts", "-vf fps=25 -c:v mjpeg -pix_fmt yuvj420p -f mjpeg"})
+  void endsWithARecordingThatHasASizeButNoDuration(String options) throws IOException {
+    byte[] file = createStream(2, options);
     try (TestWebServer server = new TestWebServer(false, name -> file);
         Camera camera =
             FfmpegCamera.open(
@@ -249,6 +251,32 @@ class SourceRecoveryTest {
           NumberedVideo.readFrameIndexes(
               TestVideos.saveRecording(directory, readSegments(camera, 2)));
       assertThat(Set.copyOf(indexes).size()).isLessThan(indexes.size() * 3 / 4);
+    }
+  }
+
+  @Test
+  void publishesTheSelectedAudioOnceTheSourceHasIt() throws IOException {
+    byte[] oneTrack = createStream(3, "-f mpegts");
+    byte[] twoTracks = createStream(30, "-map 0 -map 1 -map 1 -f mpegts");
+    AtomicInteger requestCount = new AtomicInteger();
+    try (TestWebServer server =
+            new TestWebServer(
+                true, name -> requestCount.getAndIncrement() == 0 ? oneTrack : twoTracks);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(
+                    server.getUrl("camera"),
+                    null,
+                    false,
+                    false,
+                    2,
+                    AudioChannels.FIRST_PAIR,
+                    Duration.ofHours(1)),
+                TestVideos.SMALL_FORMAT)) {
+      assertThat(
+              TestVideos.describeSound(
+                  TestVideos.saveRecording(directory, readSegments(camera, 8))))
+          .contains("#");
     }
   }
 
