@@ -4,8 +4,10 @@
 
 **Cause.** One seed's motion share depends on which phones happen to serve as heads, and ranges from 0.49 to 0.91.
 
-**Fix.** The test runs five consecutive seeds. The count of top-ups and the lower limit apply to each, and the unchanged upper limit to their mean.
-Without the sample filter, every seed measured had at least 0.97.
+**Fix, in part.** The test runs five consecutive seeds. The count of top-ups and the lower limit apply to each, and the upper limit to the running mean.
+It therefore still applies to seed 1 alone, and a correct change of the protocol may exceed it.
+
+**Failed attempt.** Bounding only the mean of all five was rejected by the independent review as less strict.
 
 **Test.** `MatchDayTest.sampleWithHeavyLoss_cannotTopUpEveryMember`.
 

@@ -24,6 +24,7 @@ final class DeliveryChecker implements HistoryAnalyser {
   private boolean hasSkipAfterPublication;
   private int collapseCount;
   private long scoredCount;
+  private long unpublishedCount;
   private long skipCount;
   private long headLossSkipCount;
 
@@ -51,6 +52,11 @@ final class DeliveryChecker implements HistoryAnalyser {
       verdict.addFinding(
           "Healthy phones skipped " + headLossSkipCount + " segments after the loss of a head.");
     }
+    if (scoredCount == 0 && unpublishedCount > 0 && !hasFault) {
+      verdict.addViolation(
+          new Violation(
+              Promise.PLAYOUT, nowUs, "without any fault, no scored segment was published"));
+    }
     if (scoredCount > 0 && skipCount == scoredCount) {
       String message = "played none of " + scoredCount + " published, scored segments";
       if (hasFault || !hasSkipAfterPublication) {
@@ -68,6 +74,7 @@ final class DeliveryChecker implements HistoryAnalyser {
 
   private void countSegment(PhoneSegmentJoiner.PhoneSegment scored) {
     if (scored.published() == null) {
+      unpublishedCount++;
       return;
     }
     scoredCount++;

@@ -35,11 +35,15 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
     faults.accept(event);
     if (event instanceof Offline offline) {
       int phone = offline.phone();
-      deferredEvents.put(phone, offline);
-      if (faults.isStopped(phone)
-          || !faults.isIsolated(phone)
-          || !phonesWithSchedule.contains(phone)) {
-        endSession(phone, offline.timeUs());
+      boolean keepsSchedule =
+          phonesWithSchedule.contains(phone)
+              && (faults.isStopped(phone) || faults.isIsolated(phone));
+      if (keepsSchedule) {
+        deferredEvents.put(phone, offline);
+        updateSession(phone, offline.timeUs());
+      } else {
+        phonesWithSchedule.remove(phone);
+        sink.accept(offline);
       }
       return;
     }
@@ -52,9 +56,13 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
     } else if (event instanceof Online online) {
       deferredEvents.remove(online.phone());
     } else if (event instanceof Fault fault) {
-      fault.phones().stream()
-          .filter(phone -> faults.isStopped(phone) || fault.action().equals("subscribe"))
-          .forEach(phone -> endSession(phone, fault.timeUs()));
+      for (int phone : fault.phones()) {
+        if (fault.action().equals("crash") || fault.action().equals("subscribe")) {
+          endSession(phone, fault.timeUs());
+        } else {
+          updateSession(phone, fault.timeUs());
+        }
+      }
     }
     sink.accept(event);
   }
@@ -68,10 +76,20 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
             > captured.timeUs() - previous.timeUs();
   }
 
+  /** A pause interrupts an isolated phone's session. Repeated events have no effect on the sink. */
+  private void updateSession(int phone, long timeUs) {
+    Offline offline = deferredEvents.get(phone);
+    if (offline != null && faults.isStopped(phone)) {
+      sink.accept(new Offline(timeUs, phone, offline.cluster(), offline.stream()));
+    } else if (offline != null && faults.isIsolated(phone)) {
+      sink.accept(new Online(timeUs, phone, offline.cluster(), offline.stream()));
+    }
+  }
+
   private void endSession(int phone, long timeUs) {
     Offline offline = deferredEvents.remove(phone);
+    phonesWithSchedule.remove(phone);
     if (offline != null) {
-      phonesWithSchedule.remove(phone);
       sink.accept(new Offline(timeUs, phone, offline.cluster(), offline.stream()));
     }
   }

@@ -407,6 +407,29 @@ class HistoryCheckerTest {
     assertThat(findViolations()).hasSize(expectedCount);
   }
 
+  @Test
+  void phoneWithoutLinksOwesItsSkipsAgainAfterAPause() {
+    history
+        .addEvent(
+            new HistoryEvent.Fault(
+                8_500_000, "cut", false, List.of(1), List.of(), List.of("radio_rx", "tower")))
+        .addOffline(8500, 1)
+        .addOffline(8500, 0)
+        .addEvent(
+            new HistoryEvent.Fault(9_000_000, "pause", false, List.of(1), List.of(), List.of()))
+        .addSegment(5);
+    assertHeld();
+    history.addEvent(
+        new HistoryEvent.Fault(9_500_000, "pause", true, List.of(1), List.of(), List.of()));
+    assertBroken(Promise.PLAYOUT, "phone 1 gave no outcome for segment 5");
+  }
+
+  @Test
+  void runWithoutFaultsThatPublishesNothingBreaksPlayout() {
+    history.removeEvents(Played.class).removeEvents(Published.class);
+    assertBroken(Promise.PLAYOUT, "no scored segment was published");
+  }
+
   private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {
     history
         .removePlayed(1, 2)

@@ -45,10 +45,10 @@ class MatchDayTest {
     DoubleSummaryStatistics motionShares = new DoubleSummaryStatistics();
     for (int seed = 1; seed <= 5; seed++) {
       motionShares.accept(simulateHeavyLoss(seed).getNumber("motion_share"));
+      // Nearly all phones serve as heads at some time, so the slots do not determine this share.
+      assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.9);
     }
-    // Nearly all phones serve as heads at some time, so the slots bound only the mean over seeds.
     assertThat(motionShares.getMin()).isGreaterThanOrEqualTo(0.3);
-    assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.9);
   }
 
   @Test
