@@ -192,7 +192,7 @@ public sealed interface UplinkMessage {
 
     static Status readFrom(WireReader reader) {
       long sentAtUs = reader.readInt64();
-      long requestedAtUs = readTimeUs(reader, "requestedAtUs");
+      long requestedAtUs = reader.readInt64();
       Ticket ticket = new Ticket(reader.readInt32(), reader.readUint16(), reader.readString());
       int block = reader.readUint16();
       int streamId = reader.readInt32();
