@@ -3,6 +3,7 @@ package org.gareplay.emulator.simulate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.gareplay.emulator.campaign.ScenarioGenerator;
 import org.gareplay.emulator.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -53,5 +54,15 @@ class RelayFaultTest extends SimulationFixture {
                 "events=[{'at_s':6,'action':'forge','kinds':['feedback'],'target':{'role':'member','count':3}}]"));
 
     assertThat(report.getNumber("full_share")).isGreaterThan(0.99);
+  }
+
+  @Test
+  @ExpectedToFail("Heads are dropped and appointed again every few seconds")
+  void smallVenue_keepsItsHealthyHeads() throws IOException {
+    Report report =
+        runScenario(
+            ScenarioGenerator.generateScenario(810225, ScenarioGenerator.Options.WHOLE_ENVELOPE));
+
+    assertAtMost(report, "false_takeovers", 2);
   }
 }

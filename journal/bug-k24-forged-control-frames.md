@@ -1,0 +1,6 @@
+# Forged control frames lower the quality (open)
+
+- **Found by:** The threat model and the promise check.
+- **Fix:** A head that begins to withhold half of its video is now [replaced](bug-three-walking-heads-stall-cluster.md).
+- **Open:** One that does so from its appointment looks like a weak radio. Three phones with forged feedback lower the rendition. Frames carry no authentication, so forged addresses remain; no fix was attempted.
+- **Test:** Expected to fail: `AudienceTest.shouldReplaceHeadThatAlwaysWithholdsHalf`, `RelayFaultTest.forgedFeedback_keepsTheRendition`.
