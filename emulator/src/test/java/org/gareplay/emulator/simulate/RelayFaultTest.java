@@ -65,4 +65,18 @@ class RelayFaultTest extends SimulationFixture {
 
     assertAtMost(report, "false_takeovers", 2);
   }
+
+  @Test
+  void threeHeadsWithBlockedDownlinks_areReplaced() throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "cluster",
+                "duration_s=20",
+                "layout.0.phones=20",
+                "streams.0.segment_ms=200",
+                "events=[{'at_s':8.3,'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
+
+    assertAtLeast(report, "key_share", 0.95);
+  }
 }

@@ -92,6 +92,23 @@ public final class Head {
     return 2 * countHeads(heads, head -> head.isQueued(lagUs)) > heads.size();
   }
 
+  /**
+   * Returns whether its downlink lags by {@code lagUs} although one of {@code heads} has relayed
+   * stripes since without any queue. Its own link is then at fault, even if most heads share that
+   * fault.
+   */
+  public boolean hasBlockedDownlink(List<Head> heads, long lagUs) {
+    long sinceUs = session.getConfirmedAtUs();
+    return isQueued(lagUs)
+        && countHeads(
+                heads,
+                peer ->
+                    peer.appointedAtUs < sinceUs
+                        && peer.paidAtUs > sinceUs
+                        && sinceUs - peer.queuedAtUs > 3 * FailoverBudget.LIMIT_US)
+            > 0;
+  }
+
   private boolean isQueued(long lagUs) {
     long pathUs = 2 * (heartbeatAtUs - candidate.getReportedAtUs());
     long roundTripUs = session.roundTrip.getMinimumUs();

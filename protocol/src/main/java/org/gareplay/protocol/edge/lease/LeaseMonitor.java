@@ -213,7 +213,7 @@ final class LeaseMonitor {
         (debtorCount == 1 || hasDeliveringPeer || persistent)
             && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
             && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
-    if (slow || withholding) {
+    if (slow || withholding || head.hasBlockedDownlink(heads, LIMIT_US)) {
       return Fault.NOT_DELIVERING;
     }
     return accuserCount >= Math.max(1, Math.min(2, heads.size() - 1)) ? Fault.POLLUTING : null;

@@ -58,6 +58,7 @@ final class HeadLinks {
   /** Returns those of them whose downlinks keep up with their peers'. */
   List<HeadLink> listSenders(long nowUs) {
     List<HeadLink> senders = listLinks();
+    senders.removeIf(link -> link.head.hasBlockedDownlink(heads, 3 * STALL_US / 2));
     double limitUs =
         STALL_US + Quantiles.getMedian(senders, link -> link.head.getQueueDelayUs(nowUs), 0);
     senders.removeIf(link -> link.head.getQueueDelayUs(nowUs) > limitUs);
