@@ -14,3 +14,5 @@
 | 810199 | 1.3 s | A quiet scene has a twentieth of the bitrate; a share is at least a sixteenth of the lost head's rate. |
 | 700042 | 9.2 s | A retiring head is mute for 80 ms and steps down. All leases are served, but one clock runs on. |
 | 700067 | 1.5 s | Both edges are paused while all four phones of a block are mute. |
+
+The review of these fixes found a quiet scene in which failover takes 1,026 ms instead of 248 ms with the padding; no phone skips.

@@ -41,7 +41,8 @@ class EnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Scattered phones keep missing live segments, and get saved ones late")
+  @ExpectedToFail(
+      "Scattered phones get saved segments late, and their motion lies around the limit")
   void sparseVenueHoldsAndRecovers() throws IOException {
     SeedResult result = runSeed(90817);
 

@@ -73,9 +73,9 @@ class RelayFaultTest extends SimulationFixture {
             readScenario(
                 "cluster",
                 "duration_s=20",
-                "layout.0.phones=20",
+                "seed=560013",
                 "streams.0.segment_ms=200",
-                "events=[{'at_s':8.3,'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
+                "events=[{'at_s':[8,10],'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
 
     assertAtLeast(report, "key_share", 0.95);
   }
