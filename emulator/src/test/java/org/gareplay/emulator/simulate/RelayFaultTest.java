@@ -68,15 +68,35 @@ class RelayFaultTest extends SimulationFixture {
 
   @Test
   void threeHeadsWithBlockedDownlinks_areReplaced() throws IOException {
-    Report report =
-        runScenario(
-            readScenario(
-                "cluster",
-                "duration_s=20",
-                "seed=560013",
-                "streams.0.segment_ms=200",
-                "events=[{'at_s':[8,10],'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
+    assertAtLeast(blockThreeDownlinks(), "key_share", 0.95);
+  }
 
-    assertAtLeast(report, "key_share", 0.95);
+  @Test
+  @ExpectedToFail("The slow heads' links pass for the tower's capacity")
+  void threeHeadsWithBlockedDownlinks_costNoMotionOnceReplaced() throws IOException {
+    assertThat(blockThreeDownlinks().getMotionShareFrom(12)).isGreaterThan(0.99);
+  }
+
+  @Test
+  @ExpectedToFail("A replacement has too little video to send a head's share")
+  void headsThatCrashInAQuietScene_areReplacedWithinOneSecond() throws IOException {
+    runScenario(
+        readScenario(
+            "cluster",
+            "duration_s=15",
+            "warmup_s=4",
+            "seed=580007",
+            "streams.0.segment_ms=200",
+            "events=[{'at_s':7.9,'action':'set','values':{'streams.0.size_factor':0.03}},{'at_s':8.9,'action':'crash','target':{'role':'head','count':3}}]"));
+  }
+
+  private Report blockThreeDownlinks() throws IOException {
+    return runScenario(
+        readScenario(
+            "cluster",
+            "duration_s=20",
+            "seed=560013",
+            "streams.0.segment_ms=200",
+            "events=[{'at_s':[8,10],'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
   }
 }
