@@ -90,6 +90,7 @@ final class DecoderLog {
   private final Consumer<Event> listener;
   private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
+ private boolean subtitled;
   private int audioHash;
   private int wrongNonceCount;
   private double framesPerSecond;
@@ -108,7 +109,12 @@ final class DecoderLog {
     return audioHash;
   }
 
-  /** Returns an empty audio source. As the second input, it ends the first one's description. */
+  /** Valid once {@link Opened} has been reported. */
+ boolean hasSubtitles() {
+ return subtitled;
+ }
+
+ /** Returns an empty audio source. As the second input, it ends the first one's description. */
   String getSecondInput() {
     return "anullsrc@" + nonce + "=cl=hexadecagonal:d=0";
   }
@@ -160,6 +166,7 @@ final class DecoderLog {
       listener.accept(new Opened(source));
     } else {
       source = source.withLine(line);
+ subtitled = subtitled || line.contains(": Subtitle: ");
       if (line.contains(": Audio: ")) {
         audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9} kb/s", "").hashCode();
       }

@@ -36,7 +36,7 @@ record Input(
    * tracks wait while ffmpeg guesses the codec of a private data track.
    */
   static final List<String> LOW_DELAY_OPTIONS =
-      List.of("-analyzeduration", "200000", "-max_probe_packets", "1", "-thread_type", "slice");
+      List.of("-analyzeduration", "200000", "-max_probe_packets", "8", "-thread_type", "slice");
 
   /** Names a file so that ffmpeg cannot read it as an option or a URL. */
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {

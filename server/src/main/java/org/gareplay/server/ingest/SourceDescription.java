@@ -27,7 +27,8 @@ record SourceDescription(
   private static final Pattern FORMAT = Pattern.compile("\\[info] Input #0, (\\w+)");
   private static final Pattern DURATION =
       Pattern.compile("\\[info]   Duration: (?:N/A|(\\d{1,6}):(\\d\\d):(\\d\\d\\.\\d\\d))");
-  private static final Pattern STREAM =
+  private static final Pattern START = Pattern.compile("start: (\\d{1,9}\\.\\d{1,6})");
+ private static final Pattern STREAM =
       Pattern.compile("\\[info] +Stream #0:(\\d{1,4})\\S{0,40}: (Audio|Video): ");
   private static final Pattern SAMPLE_ENTRY =
       Pattern.compile("\\((avc[13]|hvc1|hev1|av01|vp09|mp4v) / ");
@@ -50,7 +51,7 @@ record SourceDescription(
     if (duration.lookingAt()) {
       return new SourceDescription(
           format,
-          parseDurationUs(duration),
+          parseDurationUs(duration) - (fragmentBrand ? parseStartUs(line, parseDurationUs(duration)) : 0),
           line.endsWith(" kb/s"),
           mp4,
           fragmentBrand,
@@ -89,6 +90,13 @@ record SourceDescription(
   /** Returns the duration of a live MP4 stream's first fragments, or 0 if it is unknown. */
   long getFragmentUs() {
     return format.equals("mov") && durationUs <= FragmentTracker.MAX_FRAGMENT_US ? durationUs : 0;
+  }
+
+  /** The duration of fragmented MP4 includes its start time. */
+  private static long parseStartUs(String line, long durationUs) {
+    Matcher start = START.matcher(line);
+    long startUs = start.find() ? Math.round(Double.parseDouble(start.group(1)) * 1e6) : 0;
+    return startUs < durationUs ? startUs : 0;
   }
 
   private static long parseDurationUs(Matcher duration) {

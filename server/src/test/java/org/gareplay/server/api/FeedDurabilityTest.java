@@ -25,6 +25,7 @@ import org.gareplay.server.origin.Command;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -190,6 +191,16 @@ class FeedDurabilityTest {
                     .firstValueAsLong(FeedRoutes.AGE_HEADER)
                     .orElse(0)
                 > ageMs);
+  }
+
+  @Test
+  @ExpectedToFail("Only the transcoding replica holds a piece until its segment is saved")
+  void shouldSaveAcceptedVideoOfALostReplica() throws Exception {
+    assertThat(sendPiece(0, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4())).isEqualTo(200);
+    origins.servers[0].close();
+    waitUntil(() -> origins.sendRequest(1, fan, "POST feeds/" + name + "/resume").statusCode() == 200);
+    origins.requestJson(1, fan, "DELETE feeds/" + name, "");
+    assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(8);
   }
 
   private int sendPiece(int offset, byte[] piece) throws Exception {

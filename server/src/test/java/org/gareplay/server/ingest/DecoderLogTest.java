@@ -46,6 +46,13 @@ class DecoderLogTest {
     assertThat(events).containsExactly(new DecoderLog.Forgery());
   }
 
+  @Test
+  void fragmentDurationExcludesTheStartTime() {
+    SourceDescription source = SourceDescription.UNKNOWN.withLine("[info] Input #0, mov,mp4, from 'camera':")
+        .withLine("[info]     compatible_brands: iso5iso6mp41").withLine("[info]   Duration: 00:00:51.00, start: 50.000000, bitrate: N/A");
+    assertThat(source.getFragmentUs()).isEqualTo(1_000_000);
+  }
+
   private void openInput() {
     log.parseLine("[info] Input #0, flv, from 'pipe:0':");
     log.parseLine("[info] Input #1, lavfi, from '" + log.getSecondInput() + "':");

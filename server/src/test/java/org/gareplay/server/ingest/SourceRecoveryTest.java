@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -277,6 +279,15 @@ class SourceRecoveryTest {
               TestVideos.describeSound(
                   TestVideos.saveRecording(directory, readSegments(camera, 8))))
           .contains("#");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The socket's read timeout is chosen before the fragment's duration is known")
+  void waitsForTheNextLongFragmentOverTcp() throws IOException {
+    try (TestSender sender = new TestSender(createStream(30, "-movflags empty_moov -frag_duration 60M -f mp4"));
+        Decoder decoder = new Decoder(new CameraInput(sender.getUrl(), null, false, false, null, AudioChannels.FIRST_PAIR, Duration.ofSeconds(1)).resolveInput(), TestVideos.SMALL_FORMAT)) {
+      assertThatThrownBy(() -> { while (decoder.readFrame() != null) {} }).hasMessageContaining("sent no picture for 31");
     }
   }
 
