@@ -115,7 +115,9 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
   long getIndexedEndUs() {
-    return source.format().equals("mov") && !log.hasSubtitles() && !process.hasLoggedError() ? source.durationUs() : 0;
+    return source.format().equals("mov") && !log.hasSubtitles() && !process.hasLoggedError()
+        ? source.durationUs()
+        : 0;
   }
 
   SourceDescription getSource() {

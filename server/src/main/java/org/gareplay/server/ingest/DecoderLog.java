@@ -90,7 +90,7 @@ final class DecoderLog {
   private final Consumer<Event> listener;
   private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
- private boolean subtitled;
+  private boolean subtitled;
   private int audioHash;
   private int wrongNonceCount;
   private double framesPerSecond;
@@ -110,11 +110,11 @@ final class DecoderLog {
   }
 
   /** Valid once {@link Opened} has been reported. */
- boolean hasSubtitles() {
- return subtitled;
- }
+  boolean hasSubtitles() {
+    return subtitled;
+  }
 
- /** Returns an empty audio source. As the second input, it ends the first one's description. */
+  /** Returns an empty audio source. As the second input, it ends the first one's description. */
   String getSecondInput() {
     return "anullsrc@" + nonce + "=cl=hexadecagonal:d=0";
   }
@@ -166,7 +166,7 @@ final class DecoderLog {
       listener.accept(new Opened(source));
     } else {
       source = source.withLine(line);
- subtitled = subtitled || line.contains(": Subtitle: ");
+      subtitled = subtitled || line.contains(": Subtitle: ");
       if (line.contains(": Audio: ")) {
         audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9} kb/s", "").hashCode();
       }

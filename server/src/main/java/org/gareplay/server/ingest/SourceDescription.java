@@ -28,7 +28,7 @@ record SourceDescription(
   private static final Pattern DURATION =
       Pattern.compile("\\[info]   Duration: (?:N/A|(\\d{1,6}):(\\d\\d):(\\d\\d\\.\\d\\d))");
   private static final Pattern START = Pattern.compile("start: (\\d{1,9}\\.\\d{1,6})");
- private static final Pattern STREAM =
+  private static final Pattern STREAM =
       Pattern.compile("\\[info] +Stream #0:(\\d{1,4})\\S{0,40}: (Audio|Video): ");
   private static final Pattern SAMPLE_ENTRY =
       Pattern.compile("\\((avc[13]|hvc1|hev1|av01|vp09|mp4v) / ");
@@ -51,7 +51,8 @@ record SourceDescription(
     if (duration.lookingAt()) {
       return new SourceDescription(
           format,
-          parseDurationUs(duration) - (fragmentBrand ? parseStartUs(line, parseDurationUs(duration)) : 0),
+          parseDurationUs(duration)
+              - (fragmentBrand ? parseStartUs(line, parseDurationUs(duration)) : 0),
           line.endsWith(" kb/s"),
           mp4,
           fragmentBrand,

@@ -25,9 +25,9 @@ import org.gareplay.server.origin.Command;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that each 200 of an approved feed on replica 0 is true. */
 @Timeout(120)
@@ -196,9 +196,11 @@ class FeedDurabilityTest {
   @Test
   @ExpectedToFail("Only the transcoding replica holds a piece until its segment is saved")
   void shouldSaveAcceptedVideoOfALostReplica() throws Exception {
-    assertThat(sendPiece(0, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4())).isEqualTo(200);
+    assertThat(sendPiece(0, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4()))
+        .isEqualTo(200);
     origins.servers[0].close();
-    waitUntil(() -> origins.sendRequest(1, fan, "POST feeds/" + name + "/resume").statusCode() == 200);
+    waitUntil(
+        () -> origins.sendRequest(1, fan, "POST feeds/" + name + "/resume").statusCode() == 200);
     origins.requestJson(1, fan, "DELETE feeds/" + name, "");
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(8);
   }

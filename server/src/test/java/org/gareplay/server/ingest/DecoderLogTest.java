@@ -48,8 +48,11 @@ class DecoderLogTest {
 
   @Test
   void fragmentDurationExcludesTheStartTime() {
-    SourceDescription source = SourceDescription.UNKNOWN.withLine("[info] Input #0, mov,mp4, from 'camera':")
-        .withLine("[info]     compatible_brands: iso5iso6mp41").withLine("[info]   Duration: 00:00:51.00, start: 50.000000, bitrate: N/A");
+    SourceDescription source =
+        SourceDescription.UNKNOWN
+            .withLine("[info] Input #0, mov,mp4, from 'camera':")
+            .withLine("[info]     compatible_brands: iso5iso6mp41")
+            .withLine("[info]   Duration: 00:00:51.00, start: 50.000000, bitrate: N/A");
     assertThat(source.getFragmentUs()).isEqualTo(1_000_000);
   }
 

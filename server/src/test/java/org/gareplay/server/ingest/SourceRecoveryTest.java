@@ -1,7 +1,7 @@
 package org.gareplay.server.ingest;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,12 +17,12 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A camera that stalls fails these tests by their timeout. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -285,9 +285,25 @@ class SourceRecoveryTest {
   @Test
   @ExpectedToFail("The socket's read timeout is chosen before the fragment's duration is known")
   void waitsForTheNextLongFragmentOverTcp() throws IOException {
-    try (TestSender sender = new TestSender(createStream(30, "-movflags empty_moov -frag_duration 60M -f mp4"));
-        Decoder decoder = new Decoder(new CameraInput(sender.getUrl(), null, false, false, null, AudioChannels.FIRST_PAIR, Duration.ofSeconds(1)).resolveInput(), TestVideos.SMALL_FORMAT)) {
-      assertThatThrownBy(() -> { while (decoder.readFrame() != null) {} }).hasMessageContaining("sent no picture for 31");
+    try (TestSender sender =
+            new TestSender(createStream(30, "-movflags empty_moov -frag_duration 60M -f mp4"));
+        Decoder decoder =
+            new Decoder(
+                new CameraInput(
+                        sender.getUrl(),
+                        null,
+                        false,
+                        false,
+                        null,
+                        AudioChannels.FIRST_PAIR,
+                        Duration.ofSeconds(1))
+                    .resolveInput(),
+                TestVideos.SMALL_FORMAT)) {
+      assertThatThrownBy(
+              () -> {
+                while (decoder.readFrame() != null) {}
+              })
+          .hasMessageContaining("sent no picture for 31");
     }
   }
 

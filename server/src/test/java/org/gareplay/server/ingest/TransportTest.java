@@ -58,7 +58,7 @@ class TransportTest {
         "TCP|0|mpegts",
         "TCP|2|mpegts",
         "TCP|0|mpegts -c:a mp2 -mpegts_m2ts_mode 1",
-"TCP|0|flv",
+        "TCP|0|flv",
         "HTTP|0|flv",
         "HTTP|0|mp4 -movflags faststart",
         "HTTP|0|" + FRAGMENTS + "200k",

@@ -55,8 +55,14 @@ class UploadNormaliserTest {
 
   @Test
   void lastsUntilTheSoundEndsWhateverTheSubtitles() throws IOException {
-    Path subtitles = Files.writeString(directory.resolve("text.srt"), "1\n00:00:00,000 --> 00:00:09,000\nGoal\n");
-    Path upload = createUpload("-f lavfi -i testsrc2=s=160x90:r=50:d=0.5 -f lavfi -i sine=d=3 -i " + subtitles + " -c:s mov_text -f mp4");
+    Path subtitles =
+        Files.writeString(
+            directory.resolve("text.srt"), "1\n00:00:00,000 --> 00:00:09,000\nGoal\n");
+    Path upload =
+        createUpload(
+            "-f lavfi -i testsrc2=s=160x90:r=50:d=0.5 -f lavfi -i sine=d=3 -i "
+                + subtitles
+                + " -c:s mov_text -f mp4");
     assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isBetween(2950, 3050);
   }
 
