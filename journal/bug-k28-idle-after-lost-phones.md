@@ -13,5 +13,10 @@ In the demo with 24 phones, the badge stayed Down for all 370 s that it was watc
 
 **Cost.** A crowd that leaves within five minutes keeps the outage until the next match.
 
-**Open.** Edges store nothing, so if all of a sector's edges restart during the outage, the sector looks empty. The origin would have to
-keep the peak; that was not attempted. `DashboardHealthTest.reportsLostPhonesAfterTheSectorsOnlyEdgeRestarts` is expected to fail.
+**Restarted edges.** The independent test of that fix restarted all of a sector's edges during the outage, and the sector looked empty. Each edge now sends
+the peak to every replica once a second, and a new edge asks for it for 3 s before it sends its own. `SectorPeakTest` runs that exchange with real replicas in virtual time.
+It replaces a test whose scripted edge could not take part in it. The cost is one message of 34 bytes per second, edge and replica.
+
+**Smaller losses.** A phone that was cut off and one that left without closing its connection send the same: nothing. No rule can tell them apart, so a threshold decides.
+
+**Open.** The replicas keep the peak only in memory, so it is lost if they all restart with the edges. `SectorPeakTest.shouldKeepLostPhonesIfAllServersRestart` is expected to fail.

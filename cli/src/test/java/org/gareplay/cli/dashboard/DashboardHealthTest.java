@@ -21,7 +21,6 @@ import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The page, {@code status} and the metrics must agree on what fans receive. */
 class DashboardHealthTest extends DashboardFixture {
@@ -299,21 +298,6 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(runStatus(0)).doesNotContain("problem");
     edge.viewerCounts = Map.of(Outcome.FULL, 3.0, Outcome.SKIPPED, 2.0);
     assertProblem("Degraded", "400 block(s) lack moving video");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only edges remember a sector's phones",
-      withExceptions = AssertionError.class)
-  void reportsLostPhonesAfterTheSectorsOnlyEdgeRestarts() throws IOException {
-    edge.earlierPhoneCount = 40_000;
-    openHealthyDashboard();
-    edge.blockCount = 0;
-    edge.streams = List.of(createStream("main", 0, Outcome.FULL));
-    assertProblem("Down", "sector 0: 0 phone(s) remain of 40000");
-
-    edge.earlierPhoneCount = 0;
-    assertThat(runStatus(1)).contains("0 phone(s) remain");
   }
 
   private void assertProblem(String badge, String problem) {

@@ -120,7 +120,7 @@ public final class EdgeServer implements AutoCloseable {
       // Loading the HTTP server takes most of a second, and video does not need it.
       server.connectToOrigins(options);
       server.listenForPhones(options);
-      server.startSampling();
+      server.startSampling(options.edgeId() / options.venue().tower().edgesPerSector());
       server.startHttp(options);
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -206,9 +206,15 @@ public final class EdgeServer implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the event loop.
-  private void startSampling() {
+  private void startSampling(int sector) {
+    PeakReplicator replicator = new PeakReplicator(sector, feed, window);
     loop.scheduleWithFixedDelay(
-        () -> window.addSample(getMonotonicMs(), feed.getEdgeStatus(clockUs.getAsLong())),
+        () -> {
+          long nowUs = clockUs.getAsLong();
+          EdgeStatus status = feed.getEdgeStatus(nowUs);
+          window.addSample(getMonotonicMs(), status);
+          replicator.exchangePeak(nowUs, status);
+        },
         0,
         StatusWindow.SAMPLE_INTERVAL_MS,
         TimeUnit.MILLISECONDS);

@@ -59,7 +59,7 @@ public final class StatusWindow {
     // The peak must not expire while its phones are lost, or the outage would end by itself.
     if (!measurePeak(status).isLost(countSectorPhones(status))) {
       phoneSamples.addLast(new PhoneSample(countSectorPhones(status), getTimedOutCount(status)));
-      if (phoneSamples.size() > PEAK_SAMPLE_COUNT) {
+      while (phoneSamples.size() > PEAK_SAMPLE_COUNT) {
         phoneSamples.removeFirst();
       }
     }
@@ -114,7 +114,17 @@ public final class StatusWindow {
             .toList());
   }
 
-  private PhonePeak measurePeak(EdgeStatus status) {
+  /** Returns false until the second sample after a start or {@link #clearSamples}. */
+  boolean hasPhoneHistory() {
+    return sampleCount > 1;
+  }
+
+  /** Continues the {@code peak} of an earlier edge process, whose counters began elsewhere. */
+  void addEarlierPeak(PhonePeak peak) {
+    phoneSamples.addFirst(new PhoneSample(peak.phoneCount(), -peak.timedOutCount()));
+  }
+
+  PhonePeak measurePeak(EdgeStatus status) {
     return new PhonePeak(
         phoneSamples.stream().mapToInt(PhoneSample::phoneCount).max().orElse(0),
         phoneSamples.isEmpty()

@@ -1,5 +1,6 @@
 package org.gareplay.server.feed;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,6 +71,7 @@ public final class OriginFeed {
 
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private long malformedMessageCount;
+  private Consumer<OriginMessage.SectorPeak> peakListener = peak -> {};
 
   /** {@code edgeFactory} is called again if the match changes or its time steps back. */
   public OriginFeed(
@@ -110,6 +112,22 @@ public final class OriginFeed {
     }
   }
 
+  public void sendToAllReplicas(OriginMessage message) {
+    for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
+      transport.sendToOrigin(replicaId, message.toBytes());
+    }
+  }
+
+  /** Sets the receiver of the replicas' peaks of the current match. */
+  public void setPeakListener(Consumer<OriginMessage.SectorPeak> listener) {
+    peakListener = listener;
+  }
+
+  /** Returns 0 until the origin has sent records. */
+  public long getMatchId() {
+    return matchId;
+  }
+
   /** Passes the edge and the match time to {@code event}, unless that time is still unknown. */
   public void callEdge(long nowUs, ObjLongConsumer<EdgeNode> event) {
     eventUs = nowUs;
@@ -148,6 +166,8 @@ public final class OriginFeed {
       onRecords(nowUs, replicaId, records);
     } else if (message instanceof OriginMessage.ClipPage page) {
       onClipPage(nowUs, replicaId, page);
+    } else if (message instanceof OriginMessage.SectorPeak peak && peak.matchId() == matchId) {
+      peakListener.accept(peak);
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
       edge.onEdgeMessage(clock.toMatchUs(nowUs), edgeMessage.payload());
     }

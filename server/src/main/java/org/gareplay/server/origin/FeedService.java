@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -55,6 +56,8 @@ final class FeedService {
 
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
+
+  private final Map<Integer, OriginMessage.SectorPeak> peaksBySector = new HashMap<>();
 
   private int cachedBytes;
   private @Nullable SignedRecord cachedDirectory;
@@ -129,6 +132,17 @@ final class FeedService {
 
   void onEdgeMessage(OriginMessage.EdgeMessage message) {
     clients.sendMessage(listSubscribers(message.edgeId()), message);
+  }
+
+  void storePeak(OriginMessage.SectorPeak peak) {
+    peaksBySector.put(peak.sector(), peak);
+  }
+
+  void sendPeak(Client client, int sector) {
+    OriginMessage.SectorPeak peak = peaksBySector.get(sector);
+    if (peak != null) {
+      clients.sendMessage(client, peak);
+    }
   }
 
   /** {@code lagging} is whether this replica has been without a majority for seconds. */

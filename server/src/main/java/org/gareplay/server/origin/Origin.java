@@ -134,6 +134,10 @@ public final class Origin {
       feed.onSubscription(client, subscription, barrier.isLagging());
     } else if (message instanceof OriginMessage.Fetch fetch && clients.isLocal(client)) {
       feed.onFetch(client.connectionId(), fetch.segment());
+    } else if (message instanceof OriginMessage.SectorPeak peak) {
+      feed.storePeak(peak);
+    } else if (message instanceof OriginMessage.PeakRequest request) {
+      feed.sendPeak(client, request.sector());
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
       if (log.isLeader()) {
         feed.onEdgeMessage(edgeMessage);

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.protocol.venue.VenueMap;
 import java.util.List;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
@@ -106,6 +107,10 @@ public sealed interface OriginMessage {
               in.readInt64(),
               in.readList(ClipPage.MAX_COUNT, element -> readRecord(element, ClipEntry.class)));
       case 21 -> new StaleReply(in.readInt64(), readTime(in));
+      case 30 -> new PeakRequest(readSector(in));
+      case 31 ->
+          new SectorPeak(
+              readSector(in), in.readInt64(), readTime(in), in.readInt32(), in.readInt64());
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -117,6 +122,10 @@ public sealed interface OriginMessage {
       throw new MalformedMessageException("record is not a " + expectedType.getSimpleName());
     }
     return record;
+  }
+
+  private static int readSector(WireReader reader) {
+    return reader.readInt32("sector", 0, VenueMap.MAX_BLOCK_COUNT - 1);
   }
 
   /** Reads a match time, in either unit, or {@link MatchClock#UNKNOWN}. */
@@ -440,6 +449,24 @@ public sealed interface OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(11).writeInt32(edgeId).writeBlob(payload);
+    }
+  }
+
+  /** A new edge's request for the {@link SectorPeak} that a replica holds, if any. */
+  record PeakRequest(int sector) implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(30).writeInt32(sector);
+    }
+  }
+
+  /** An edge's {@code PhonePeak} at the match time {@code timeUs}. */
+  record SectorPeak(int sector, long matchId, long timeUs, int phoneCount, long timedOutCount)
+      implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(31).writeInt32(sector).writeInt64(matchId).writeInt64(timeUs);
+      writer.writeInt32(phoneCount).writeInt64(timedOutCount);
     }
   }
 
