@@ -4,8 +4,9 @@
 
 **Cause.** The validator merges all events, whereas the run merges them per phone. Targets such as heads are known only during the run.
 
-**Fix.** Open; none was built. Refusing every overlap of paths within one field would refuse scenarios that run today. Setting the whole range avoids it.
+**Fix.** The validator checks the events that certainly apply to every node, together with each pair of the others that can meet on one node, in both orders.
+Different clusters never meet, nor do separate areas if nobody walks. A drawn time counts with its whole range.
 
-**Test.** `EventTest.setEventsOnDifferentClusters_doNotConflict` is expected to fail.
+**Tests.** `EventTest.setEventsOnDifferentClusters_doNotConflict` was expected to fail, and now passes. `setEventsThatMayConflictOnOnePhone_areRefusedBeforeTheRun` has three masked conflicts.
 
-**Cost.** None.
+**Cost.** Two conflicting events on labels, shares or roles are refused even if their phones would have differed.

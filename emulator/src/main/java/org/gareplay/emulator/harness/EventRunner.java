@@ -71,20 +71,17 @@ final class EventRunner {
             return () -> context.channel.removeInterferer(interfererId);
           });
     } else if (event.action() instanceof Action.SetValues values) {
-      fireSetEvent(eventIndex, values, event.target().role().getNodeKind() == Target.Role.ORIGIN);
+      fireSetEvent(eventIndex, values, event.target().role());
     } else {
       scheduleNodeActions(eventIndex, event.action());
     }
   }
 
   /** Splits the values into those of the target and those of the whole venue. */
-  private void fireSetEvent(int eventIndex, Action.SetValues action, boolean targetsOrigin) {
-    Map<String, String> nodeValues = new LinkedHashMap<>(action.values());
-    nodeValues.keySet().removeIf(path -> !path.startsWith(targetsOrigin ? "origin" : "phones"));
-    Map<String, String> globalValues = new LinkedHashMap<>(action.values());
-    globalValues.keySet().removeAll(nodeValues.keySet());
-    if (!globalValues.isEmpty()) {
-      Action.SetValues globalAction = new Action.SetValues(globalValues);
+  private void fireSetEvent(int eventIndex, Action.SetValues action, Target.Role role) {
+    Action.SetValues nodeAction = action.selectNodeValues(role);
+    Action.SetValues globalAction = action.selectGlobalValues(role);
+    if (!globalAction.values().isEmpty()) {
       scheduleGlobalAction(
           eventIndex,
           () -> {
@@ -96,8 +93,8 @@ final class EventRunner {
             };
           });
     }
-    if (!nodeValues.isEmpty() || events.get(eventIndex).label() != null) {
-      scheduleNodeActions(eventIndex, new Action.SetValues(nodeValues));
+    if (!nodeAction.values().isEmpty() || events.get(eventIndex).label() != null) {
+      scheduleNodeActions(eventIndex, nodeAction);
     }
   }
 

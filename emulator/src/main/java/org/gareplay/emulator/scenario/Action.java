@@ -109,6 +109,21 @@ public sealed interface Action {
       return merged;
     }
 
+    /** Returns the values that apply to each node of a target with {@code role}. */
+    public SetValues selectNodeValues(Target.Role role) {
+      String section = role.getNodeKind() == Target.Role.ORIGIN ? "origin" : "phones";
+      Map<String, String> selected = new LinkedHashMap<>(values);
+      selected.keySet().removeIf(path -> !path.startsWith(section));
+      return new SetValues(selected);
+    }
+
+    /** Returns the other values, which apply to the whole venue. */
+    public SetValues selectGlobalValues(Target.Role role) {
+      Map<String, String> selected = new LinkedHashMap<>(values);
+      selected.keySet().removeAll(selectNodeValues(role).values().keySet());
+      return new SetValues(selected);
+    }
+
     @Override
     public String getJsonName() {
       return "set";

@@ -42,6 +42,13 @@ public record Target(
     public boolean containsPoint(double xM, double yM) {
       return xM >= minXM && xM <= maxXM && yM >= minYM && yM <= maxYM;
     }
+
+    boolean intersectsRectangle(Rectangle other) {
+      return minXM <= other.maxXM
+          && other.minXM <= maxXM
+          && minYM <= other.maxYM
+          && other.minYM <= maxYM;
+    }
   }
 
   /** Applies {@code count} or {@code share}. For phones, call it once per cluster. */

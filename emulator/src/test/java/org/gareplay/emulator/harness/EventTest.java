@@ -1,5 +1,7 @@
 package org.gareplay.emulator.harness;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -10,7 +12,6 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventTest extends HarnessFixture {
   @Test
@@ -253,7 +254,6 @@ class EventTest extends HarnessFixture {
   }
 
   @Test
-  @ExpectedToFail("Overlapping set events are validated without their targets")
   void setEventsOnDifferentClusters_doNotConflict() throws IOException {
     startRun(
         """
@@ -262,5 +262,27 @@ class EventTest extends HarnessFixture {
         "phones.loss=[0.1, 0.3]");
     finishRun();
     assertThat(readEvents(HistoryEvent.Fault.class)).hasSize(2);
+  }
+
+  /** In each case, a phone can get the minimum 0.25 and the maximum 0.15. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        {'at_s': 2, 'action': 'set', 'values': {'phones.loss.0': 0.25}},
+        {'at_s': 3, 'action': 'set', 'values': {'phones.loss.0': 0}, 'target': {'clusters': [1]}},
+        {'at_s': 4, 'action': 'set', 'values': {'phones.loss.1': 0.15}}""",
+        """
+        {'at_s': [2, 8], 'duration_s': 0.1, 'action': 'set', 'values': {'phones.loss.0': 0.25}},
+        {'at_s': [2, 8], 'duration_s': 0.1, 'action': 'set', 'values': {'phones.loss.1': 0.15}}""",
+        """
+        {'at_s': 2, 'action': 'set', 'values': {'phones.loss.0': 0.25}, 'target': {'role': 'head'}},
+        {'at_s': 3, 'duration_s': 2, 'action': 'set', 'values': {'phones.loss.0': 0}},
+        {'at_s': 4, 'action': 'set', 'values': {'phones.loss.1': 0.15}, 'target': {'share': 0.5}}"""
+      })
+  void setEventsThatMayConflictOnOnePhone_areRefusedBeforeTheRun(String events) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startRun(events, "phones.loss=[0.1, 0.3]"))
+        .withMessageContainingAll("invalid with the other values", "phones.loss");
   }
 }
