@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -15,6 +16,12 @@ import org.gareplay.protocol.venue.Seat;
 record SeatList(Spreadsheet sheet, List<Seat> seats) {
   static final String SEAT_COLUMN_PATTERN = "(venue_)?seat";
   static final String TOKEN_COLUMN = "token";
+
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("(grand |sub-?)?totals?:?", Pattern.CASE_INSENSITIVE);
+
+  /** With fewer rows, a seat is too often the sum of the others by chance. */
+  private static final int MIN_SUMMED_ROW_COUNT = 4;
 
   private static final Pattern ROW_LIKE_NAME = Pattern.compile("(^|[^a-z]|seat)row");
 
@@ -44,7 +51,45 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
               rowNumbersByPhoneId.putIfAbsent(seat.getSeasonPhoneId(), row.number());
           Spreadsheet.checkInput(earlierNumber == null, "the same seat as row " + earlierNumber);
         });
+    rejectTotals(sheet, seats);
     return new SeatList(sheet, seats);
+  }
+
+  /** A row of totals can have a valid block and seat, and would get or lose that seat's ticket. */
+  private static void rejectTotals(Spreadsheet sheet, List<Seat> seats) {
+    long blockSum = seats.stream().mapToLong(Seat::block).sum();
+    long numberSum = seats.stream().mapToLong(Seat::number).sum();
+    List<String> labels = new ArrayList<>();
+    sheet.forEachRow(
+        row ->
+            labels.add(
+                row.cells().stream()
+                    .map(String::strip)
+                    .filter(TOTAL_LABEL.asMatchPredicate())
+                    .findFirst()
+                    .orElse("")));
+    ListIterator<Seat> iterator = seats.listIterator();
+    sheet.forEachRow(
+        row -> {
+          Seat seat = iterator.next();
+          boolean isBoundary = iterator.previousIndex() == 0 || !iterator.hasNext();
+          Spreadsheet.checkInput(
+              !isBoundary
+                  || seats.size() <= MIN_SUMMED_ROW_COUNT
+                  || numberSum == 0
+                  || 2L * seat.block() != blockSum
+                  || 2L * seat.number() != numberSum,
+              "the block and seat are the sums of the other rows; delete the row if it is a total,"
+                  + " or move it between other rows");
+          // A stand or box with such a name has it in adjacent rows.
+          int index = iterator.previousIndex();
+          String label = labels.get(index);
+          Spreadsheet.checkInput(
+              label.isEmpty()
+                  || (index > 0 && label.equals(labels.get(index - 1)))
+                  || (iterator.hasNext() && label.equals(labels.get(index + 1))),
+              "the cell " + Spreadsheet.quoteCell(label) + " marks a total; delete the row");
+        });
   }
 
   /**

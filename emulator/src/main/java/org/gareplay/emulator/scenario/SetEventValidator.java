@@ -1,6 +1,5 @@
 package org.gareplay.emulator.scenario;
 
-import org.gareplay.emulator.json.JsonField;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.gareplay.emulator.json.JsonField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,8 @@ final class SetEventValidator {
     List<Assignment> assignments = listAssignments(scenario);
     SortedSet<Long> timesUs = new TreeSet<>();
     for (Assignment assignment : assignments) {
-      Collections.addAll(timesUs, assignment.minStartUs, assignment.maxStartUs, assignment.minEndUs);
+      Collections.addAll(
+          timesUs, assignment.minStartUs, assignment.maxStartUs, assignment.minEndUs);
     }
     SetEventValidator instance = new SetEventValidator(scenario, validator);
     for (long timeUs : timesUs) {

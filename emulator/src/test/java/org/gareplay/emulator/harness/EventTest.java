@@ -1,7 +1,5 @@
 package org.gareplay.emulator.harness;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -12,6 +10,8 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventTest extends HarnessFixture {
   @Test

@@ -1,10 +1,10 @@
 package org.gareplay.server.feed;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.gareplay.protocol.access.AccessUpdate;

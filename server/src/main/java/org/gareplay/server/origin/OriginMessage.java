@@ -1,6 +1,5 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.protocol.venue.VenueMap;
 import java.util.List;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
@@ -13,6 +12,7 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.StreamFormats;
+import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
