@@ -160,6 +160,33 @@ class TicketAccessTest {
     assertThat(member.listOutcomes()).hasSize(8).containsOnly(Outcome.FULL);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldStopReplaysOfRevokedTicketWithoutTowerLinkWithin60s(boolean cameraRunning) {
+    origin.publishClip("goal", origin.uploadSegments(1));
+    origin.publishAccess(new Revocation(uncovered.id, 1));
+    // An earlier release delays this one.
+    network.streamSegments(ACTIVATION_SEGMENT_COUNT);
+    if (cameraRunning) {
+      changeContentKey();
+      network.streamSegments(5);
+    } else {
+      origin.releaseNextKey();
+      network.runFor(34 * SECOND_US);
+    }
+
+    for (TestPhone phone : List.of(member, uncovered)) {
+      phone.requestClip("goal");
+      phone.requestSegments(1, 1);
+    }
+    network.runFor(10 * SECOND_US);
+
+    assertThat(uncovered.fetchedClipIndexes).isEmpty();
+    assertThat(uncovered.fetchedSegments).isEmpty();
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+    assertThat(member.fetchedSegments).containsExactly(1);
+  }
+
   @Test
   void shouldAcceptMatchTicketOnlyInItsMatch() {
     TestPhone holder = network.addMatchTicketHolder();

@@ -21,6 +21,9 @@ public final class ContentKeys {
   /** Requests start after one regular status, and leave a fifth of the delay for retries. */
   private static final long SPREAD_US = 1000 * KeySchedule.ACTIVATION_DELAY_MS * 2 / 5;
 
+  /** With a release 25 s after it, a revocation stops saved video within the promised 60 s. */
+  private static final long GRANT_TIMEOUT_US = 1000 * KeySchedule.ACTIVATION_DELAY_MS + 5_000_000;
+
   private static final long FIRST_RETRY_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 2;
 
   private final LocalTimer timer;
@@ -34,6 +37,9 @@ public final class ContentKeys {
   /** Whether records have suggested another match, and none of this match has followed. */
   private boolean matchUncertain;
 
+  /** A phone that has not got the announced key by then may be revoked, and uses no older one. */
+  private long expiryUs = Times.FOREVER_US;
+
   private long dueUs = Times.FOREVER_US;
   private long statusDueUs = Times.FOREVER_US;
   private long retryUs = FIRST_RETRY_US;
@@ -46,7 +52,8 @@ public final class ContentKeys {
 
   /** Returns the key that decrypts {@code manifest}, or null if the phone lacks it. */
   public @Nullable ContentKey findKey(Manifest manifest) {
-    return ring.deriveKey(manifest.encryption().keyEpoch());
+    int epoch = manifest.encryption().keyEpoch();
+    return epoch > 0 && timer.getNowUs() >= expiryUs ? null : ring.deriveKey(epoch);
   }
 
   /** Returns the newest epoch held of match {@code expectedMatchId}, or 0. */
@@ -59,6 +66,7 @@ public final class ContentKeys {
     if (newMatchId != matchId) {
       matchId = newMatchId;
       requiredEpoch = 0;
+      expiryUs = Times.FOREVER_US;
       ring.clear();
     }
   }
@@ -70,6 +78,13 @@ public final class ContentKeys {
 
   public void addGrant(KeyGrant grant) {
     selectMatch(grant.matchId());
+    if (grant.key().epoch() > ring.getNewestEpoch()) {
+      // The key may still be one epoch behind, if its edge is cut from the origin.
+      expiryUs =
+          grant.key().epoch() >= requiredEpoch
+              ? Times.FOREVER_US
+              : timer.getNowUs() + GRANT_TIMEOUT_US;
+    }
     ring.addKey(grant.key());
     if (ring.getNewestEpoch() >= requiredEpoch) {
       dueUs = Times.FOREVER_US;
@@ -93,6 +108,7 @@ public final class ContentKeys {
   private void requireEpoch(int epoch, boolean ahead) {
     if (epoch > ring.getNewestEpoch() && (epoch > requiredEpoch || !ahead)) {
       requiredEpoch = Math.max(requiredEpoch, epoch);
+      expiryUs = Math.min(expiryUs, timer.getNowUs() + (ahead ? GRANT_TIMEOUT_US : 0));
       scheduleRequest(ahead ? SPREAD_US + Times.drawDelayUs(random, SPREAD_US) : 0);
     }
   }
