@@ -91,6 +91,7 @@ final class PhoneCommand implements Callable<Integer> {
     OutcomePrinter printer =
         new OutcomePrinter(spec.commandLine().getOut(), new CompletableFuture<>());
     try (ResourceStack resources = new ResourceStack()) {
+      builder.setSuspendSwitch(resources.addResource(new SleepMonitor()).suspendSwitch);
       GaReplayClient client =
           resources.addResource(builder.startClient(resources.addResource(openRadio(venue))));
       client.addListener(printer);

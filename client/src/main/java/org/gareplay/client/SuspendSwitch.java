@@ -8,6 +8,8 @@ import java.util.function.LongSupplier;
  * sleep, so the client's clock advances by the time slept when it resumes.
  */
 public final class SuspendSwitch {
+  private static final long MIN_DETECTED_SLEEP_NS = 1_000_000_000;
+
   private final LongSupplier bootClockNs;
   private final long initialOffsetNs;
   private volatile long sleptNs;
@@ -32,6 +34,14 @@ public final class SuspendSwitch {
     }
     this.suspended = suspended;
     target.accept(suspended);
+  }
+
+  /** Advances the client's clock after a sleep of over 1 s that nobody has announced. */
+  public synchronized void detectSleep() {
+    if (!suspended && measureOffsetNs() - initialOffsetNs - sleptNs > MIN_DETECTED_SLEEP_NS) {
+      setSuspended(true);
+      setSuspended(false);
+    }
   }
 
   synchronized void setTarget(Consumer<Boolean> target) {

@@ -40,4 +40,14 @@ class SuspendSwitchTest {
 
     assertThat(suspendSwitch.convertTime(5000)).isEqualTo(earlierUs);
   }
+
+  @Test
+  void detectedSleepAdvancesTheClock() {
+    long beforeUs = suspendSwitch.convertTime(0);
+    bootClockOffsetNs += TimeUnit.HOURS.toNanos(1);
+
+    suspendSwitch.detectSleep();
+
+    assertThat(suspendSwitch.convertTime(0) - beforeUs).isBetween(3_599_000_000L, 3_601_000_000L);
+  }
 }
