@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.entry;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,39 @@ class DiskContentStoreTest {
       assertThatIOException()
           .isThrownBy(() -> new DiskContentStore(directory, Runnable::run))
           .withMessageContaining("in use");
+    }
+  }
+
+  /** A refused store of this process must not release the lock that excludes other processes. */
+  @Test
+  void storeOfAnotherProcessIsRefusedUntilTheFirstCloses() throws Exception {
+    try (DiskContentStore unused = new DiskContentStore(directory, Runnable::run)) {
+      assertThatIOException().isThrownBy(() -> new DiskContentStore(directory, Runnable::run));
+
+      assertThat(openStoreInChildProcess()).contains("is in use by another phone");
+    }
+    assertThat(openStoreInChildProcess()).endsWith("opened");
+  }
+
+  private String openStoreInChildProcess() throws IOException {
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                StoreOpener.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+    return new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+
+  static final class StoreOpener {
+    private StoreOpener() {}
+
+    public static void main(String[] arguments) throws IOException {
+      new DiskContentStore(Path.of(arguments[0]), Runnable::run).close();
+      System.out.print("opened");
     }
   }
 

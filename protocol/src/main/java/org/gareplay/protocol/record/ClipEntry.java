@@ -161,6 +161,11 @@ public record ClipEntry(
   }
 
   public ClipEntry withMatchId(long newMatchId) {
+    return copyEntry(newMatchId, inMs, outMs, rank, ordinal);
+  }
+
+  private ClipEntry copyEntry(
+      long newMatchId, int newInMs, int newOutMs, Rank newRank, int newOrdinal) {
     return new ClipEntry(
         newMatchId,
         sequence,
@@ -171,10 +176,10 @@ public record ClipEntry(
         format,
         streamId,
         runs,
-        inMs,
-        outMs,
-        rank,
-        ordinal);
+        newInMs,
+        newOutMs,
+        newRank,
+        newOrdinal);
   }
 
   static ClipEntry readFrom(WireReader reader, long matchId) {
@@ -201,16 +206,8 @@ public record ClipEntry(
   private ClipEntry readPresentation(WireReader reader) {
     int newInMs = reader.readInt32("in point", 0, durationMs);
     int newOutMs = reader.readInt32("out point", newInMs, durationMs);
-    return new ClipEntry(
+    return copyEntry(
         matchId,
-        sequence,
-        name,
-        title,
-        withdrawn,
-        durationMs,
-        format,
-        streamId,
-        runs,
         newInMs,
         newOutMs,
         Rank.readFrom(reader),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -105,6 +106,42 @@ class RequestBindingTest {
     network.runFor(10 * SECOND_US);
     assertThat(phone.fetchedSegments).containsExactlyInAnyOrder(0, 1);
     assertThat(phone.fetchedClipIndexes).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldAnswerRequestPastTheEndOnceTheCameraReturnsOrTheStreamLeaves() {
+    origin.publishSegment(origin.captureSegment(TestOrigin.LIVE_ID, 12_000, true));
+    phone.requestSegments(3, 20);
+    network.runFor(20 * SECOND_US);
+    origin.restartCamera();
+    int resumedNumber = network.streamSegments(3).get(0).getManifest().segment().number();
+    network.runFor(10 * SECOND_US);
+    origin.recreateStream();
+    network.runFor(10 * SECOND_US);
+
+    assertThat(phone.unusedSegments).hasSize(resumedNumber - 3);
+    assertThat(phone.fetchedSegments).hasSize(3);
+    assertThat(phone.failedRequests).hasSize(18 - resumedNumber);
+  }
+
+  /** A store whose disk is full keeps only its newest entries, and loses the others unannounced. */
+  @Test
+  void shouldDeliverClipThatExceedsWhatAFailingStoreKeeps() {
+    phone.subscribeStream("live");
+    network.repeatTask(
+        1000,
+        () -> {
+          List<Long> ids = List.copyOf(phone.store.listContents().keySet());
+          ids.subList(0, Math.max(0, ids.size() - 20)).forEach(phone.store::removeContent);
+        });
+    origin.restartCamera();
+    origin.publishClip("long", network.streamSegments(32));
+
+    phone.requestClip("long");
+    network.streamSegments(32);
+
+    assertThat(phone.getCounter("cache_entries_damaged")).isPositive();
+    assertThat(phone.fetchedClipIndexes).isEqualTo(IntStream.range(0, 32).boxed().toList());
   }
 
   @Test
