@@ -1,9 +1,9 @@
 # A leaked signing key outlived its rotation
 
-- **Found by:** The review of the documents.
-- **Symptom:** `signing.key` was valid again in the next match, phones keep a forged clip entry, and the manual had no remedy for a leaked TLS key.
-- **Cause:** Each match starts from the pinned key. A phone cannot tell a forged entry from a true one under the same key.
-- **Fix:** After a rotation, each later match begins with one. The manual describes replacing the authority. **Open:** the forged clip entry, which with a high sequence also blocks later entries.
-- **Rejected:** Looking up every held clip after a rotation: 40,000 phones would ask the tower for up to 1,024 entries each, and phones without a tower link would lose all replays. A hash chain over the entries would avoid that, but changes the wire and the log. Neither was built.
-- **Test:** `TicketCommandTest.shouldCarryOnlyTokenRevocationsAndTheKeysRetirementIntoLaterMatches`, `CarriedAccessTest`, `SignedStateTest.shouldDropAForgedClipEntryAfterARotation`.
-- **Cost:** That rotation is one of the match's 255, and the old key is valid for its first 10 s.
+- **Found by:** The review of the documents; the forged manifests by the tests of this fix.
+- **Symptom:** After `rotate-key`, a phone kept forged clip entries, which also hid true ones, and forged manifests, one of which silenced its live playout. `signing.key` was valid again in the next match, and later still for its first 10 s. The manual had no remedy for a leaked TLS key.
+- **Cause:** A phone checked a record's key only on arrival. Each match starts from the pinned key.
+- **Fix:** When a key becomes void, or a rotation proves forged, the phone discards the manifests and distrusts the entries under it, and restarts a cursor that is over 60 s ahead. Edges broadcast the newest 64 entries under the new key during the overlap, one per 20 ms. Each later match begins with a rotation that is dated 0 and has no overlap. The manual describes replacing the authority.
+- **Rejected:** Looking up every held clip: 40,000 phones would ask the tower for up to 1,024 entries each. Keeping entries that came from an edge: a forged one may have displaced their withdrawal. A hash chain needs the same fallback, and changes the log.
+- **Test:** `LeakedKeyTest`, `SignedStateTest.shouldDropAForgedClipEntryAfterARotation`, `CarriedAccessTest`, `TicketCommandTest.shouldCarryOnlyTokenRevocationsAndTheKeysRetirementIntoLaterMatches`.
+- **Cost:** Older clips leave the list as on a restarted phone, and cached video needs its manifests again. The carried rotation is one of the match's 255. A phone that has reached no edge still trusts the pinned key.

@@ -1,10 +1,19 @@
 # Missing and late outcomes without the time or the schedule
 
-**Found by** the [simulations of playout](timeline-playout.md). This bug is open. Both cases were reproduced in virtual time, and neither plays wrong video.
+**Found by** the [simulations of playout](timeline-playout.md). No case plays wrong video.
 
-| Case | Cause | Why it remains | Test, expected to fail |
-|---|---|---|---|
-| After a reboot, segments get no outcome until the phone learns the time. | The boot clock restarts, so the checkpoint is void. | A wall clock that is ahead would skip future video. | `RestartPlayoutTest.shouldSkipEveryWatchedSegmentAfterReboot` |
-| A phone that hears nothing skips late after the schedule moved earlier. | No record reaches it. | The origin would have to keep each stream's slowest rate of numbers for good. | `FormatChangeTest.shouldSkipShorterSegmentsByTheirDeadlinesWithoutAnyRecord` |
+**After a reboot** (fixed), segments got no outcome until the phone learned the time, because the boot clock had restarted. The checkpoint now also holds the wall
+clock, and uses it only if the boot clock went back and it shows an absence of up to 60 s. Test: `RestartPlayoutTest.shouldSkipEveryWatchedSegmentAfterReboot`.
+Cost: a wall clock that steps during the reboot shifts the skips by as much until an edge answers, which can cost up to 60 s of live video.
 
-A third reported case, a backlog that was published just before the phone learned the time, passes with a tower link (`RestartPlayoutTest`). It was not tried without one.
+**After sleep** (fixed), `gareplay phone` skipped late by the time slept. On Linux it now follows `/proc/uptime`. Test: `SuspendSwitchTest.detectedSleepAdvancesTheClock`.
+
+**After the schedule moves earlier** (open), a phone that hears nothing skips late. No phone can avoid that. Let its last record show number n at time t, with 2 s segments.
+If the camera changes to 200 ms, n + 20 is due at t + 6 s. If it does not, n + 20 is captured at t + 40 s, and skipping it at t + 6 s costs a phone that reconnects
+34 s of video. Both runs look the same to the phone. The origin could only refuse shorter segments, hold them ever longer, or stop numbering segments consecutively.
+Test, expected to fail: `FormatChangeTest.shouldSkipShorterSegmentsByTheirDeadlinesWithoutAnyRecord`.
+
+**After 12 hours** without a record (open), a phone stops skipping. A change to longer segments must pass every number that a silent phone may have skipped, so one of the two
+needs a limit. Test, expected to fail: `FormatChangeTest.shouldSkipOnScheduleAfterTwelveHoursWithoutAnyRecord`.
+
+A backlog that was published just before the phone learned the time passes with a tower link (`RestartPlayoutTest`). It was not tried without one.

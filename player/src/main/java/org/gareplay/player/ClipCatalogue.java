@@ -66,10 +66,11 @@ final class ClipCatalogue {
       return;
     }
     selectMatch(entry.matchId());
+    boolean wasConfirmed = !unconfirmedNames.contains(entry.name());
     setConfirmed(entry.name(), true);
     ClipEntry replaced = entriesByName.get(entry.name());
     if (replaced != null) {
-      if (replaced.sequence() >= entry.sequence()) {
+      if (replaced.equals(entry) || (wasConfirmed && replaced.sequence() > entry.sequence())) {
         return;
       }
       entriesByRank.values().forEach(entries -> entries.remove(replaced));

@@ -36,6 +36,16 @@ class ClipDownloadsTest {
     assertThat(client.cancelledClips).containsExactly("clip-1");
   }
 
+  @Test
+  void replacesUnconfirmedEntryByOneWithALowerSequence() {
+    catalogue.applyEntry(new ClipEntry(1, 99, "clip-1", "", true, 4000, new SegmentId(1, 0), 2));
+    catalogue.setConfirmed("clip-1", false);
+
+    ClipEntry clip = publishClip(1);
+
+    assertThat(catalogue.findClip("clip-1")).isEqualTo(clip);
+  }
+
   private ClipEntry publishClip(int sequence) {
     ClipEntry clip =
         new ClipEntry(1, sequence, "clip-" + sequence, "", false, 4000, new SegmentId(1, 0), 2);

@@ -264,6 +264,7 @@ public final class ListenerQueue implements RenditionListener {
 
   @Override
   public synchronized void onClipConfirmationChanged(String clip, boolean confirmed) {
+    stateChanges.remove(getConfirmationKey(clip));
     updateState(
         getConfirmationKey(clip), listener -> listener.onClipConfirmationChanged(clip, confirmed));
   }
@@ -276,7 +277,8 @@ public final class ListenerQueue implements RenditionListener {
   @Override
   public synchronized void onCatalogueChanged(ClipEntry clip) {
     state.remove(getConfirmationKey(clip.name()));
-    stateChanges.remove(getConfirmationKey(clip.name()));
+    // The entry follows a pending confirmation change, which lets it replace a forged sequence.
+    stateChanges.remove(clip.name());
     updateState(clip.name(), listener -> listener.onCatalogueChanged(clip));
     if (clip.withdrawn() && !failedClips.contains(clip.name()) && removeClipEvents(clip.name())) {
       onClipFailed(clip.name(), RequestFailure.CLIP_WITHDRAWN);

@@ -330,6 +330,11 @@ public final class PhoneDriver implements AutoCloseable {
     }
 
     @Override
+    public long getWallClockMs() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
     public double getBatteryLevel() {
       return device.batteryLevel().getAsDouble();
     }

@@ -10,8 +10,10 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
 import org.junit.jupiter.api.Test;
 
 class ListenerQueueTest {
@@ -41,6 +43,35 @@ class ListenerQueueTest {
           events.add("directory " + directory.version());
         }
       };
+
+  @Test
+  void entryThatReplacesAnUnconfirmedOneFollowsThatNotice() {
+    queue.addListener(
+        new RenditionListener() {
+          @Override
+          public void onSegmentPlayed(PlayedSegment played) {}
+
+          @Override
+          public void onCatalogueChanged(ClipEntry clip) {
+            events.add("entry " + clip.sequence());
+          }
+
+          @Override
+          public void onClipConfirmationChanged(String clip, boolean confirmed) {
+            events.add("confirmed " + confirmed);
+          }
+        });
+    executor.runTasks();
+
+    for (int sequence : List.of(99, 1)) {
+      queue.onClipConfirmationChanged("goal", false);
+      queue.onCatalogueChanged(
+          new ClipEntry(1, sequence, "goal", "", false, 2000, new SegmentId(1, 0), 1));
+    }
+    executor.runTasks();
+
+    assertThat(events).containsExactly("confirmed false", "entry 1");
+  }
 
   @Test
   void stalledListenerReceivesOneOrderedOutcomePerSegmentAndOnlyTheNewestBytes() {

@@ -24,4 +24,9 @@ public interface PhoneHost {
 
   /** Returns the remaining charge, from 0 to 1. */
   double getBatteryLevel();
+
+  /** Returns the Unix time, or 0 without a wall clock. It only measures the length of a reboot. */
+  default long getWallClockMs() {
+    return 0;
+  }
 }

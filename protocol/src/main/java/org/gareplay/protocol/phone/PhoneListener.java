@@ -87,8 +87,9 @@ public interface PhoneListener {
   default void onCatalogueChanged(ClipEntry clip) {}
 
   /**
-   * Reports that a missed entry may have withdrawn {@code clip}, so that the app must not play its
-   * own copy, or that an edge has confirmed it. A new entry for the clip confirms it too.
+   * Reports that a missed entry may have withdrawn {@code clip} or a leaked key forged it, so that
+   * the app must not play its own copy, or that an edge has confirmed it. The clip's next entry
+   * confirms it too, and holds whatever its sequence.
    */
   default void onClipConfirmationChanged(String clip, boolean confirmed) {}
 

@@ -48,6 +48,7 @@ public final class KeyChain {
   private final List<SignedRecord> rotations = new ArrayList<>();
   private Fingerprint confirmed = Fingerprint.EMPTY;
   private int oldestValidIndex;
+  private int replacementCount;
 
   public KeyChain(byte[] pinnedPublicKey, long matchId, SignatureVerifier verifier) {
     this.pinnedPublicKey = pinnedPublicKey;
@@ -100,14 +101,19 @@ public final class KeyChain {
         || !verifier.isSignedBy(rotation, matchId, getPublicKey(keyIndex))) {
       return false;
     }
+    replacementCount += keyIndex < rotations.size() ? 1 : 0;
     rotations.subList(keyIndex, rotations.size()).clear();
     rotations.add(rotation);
+    oldestValidIndex =
+        rotation.getSignedAtMs() == KeyRotation.BEFORE_MATCH_MS
+            ? keyIndex + 1
+            : Math.min(oldestValidIndex, keyIndex);
     return !discardForgedRotations();
   }
 
   /**
    * Takes an edge's word for the true rotations. Returns whether this chain held others, which a
-   * leaked key must have signed; whatever it accepted before is then suspect.
+   * leaked key must have signed.
    */
   public boolean confirmRotations(Fingerprint fingerprint) {
     if (fingerprint.rotationCount <= confirmed.rotationCount) {
@@ -125,6 +131,7 @@ public final class KeyChain {
     }
     rotations.clear();
     oldestValidIndex = 0;
+    replacementCount++;
     return true;
   }
 
@@ -133,8 +140,15 @@ public final class KeyChain {
     return record.getKeyIndex() < oldestValidIndex && !(record.getBody() instanceof KeyRotation);
   }
 
-  public boolean hasRevokedKeys() {
-    return oldestValidIndex > 0;
+  public int getRevokedKeyCount() {
+    return oldestValidIndex;
+  }
+
+  /**
+   * Returns how often accepted rotations proved forged, which makes all earlier records suspect.
+   */
+  public int getReplacementCount() {
+    return replacementCount;
   }
 
   /** Returns whether an edge has confirmed rotations that this chain lacks. */

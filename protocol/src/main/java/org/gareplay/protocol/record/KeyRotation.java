@@ -7,6 +7,9 @@ import org.gareplay.protocol.wire.WireWriter;
 
 /** Introduces the signing key that follows the key that signs this record. */
 public record KeyRotation(String publicKeyHex) implements RecordBody {
+  /** The signing time of a rotation whose key an earlier match retired. It has no overlap. */
+  public static final long BEFORE_MATCH_MS = 0;
+
   static final int TYPE_CODE = 5;
 
   static KeyRotation readFrom(WireReader reader) {

@@ -39,9 +39,12 @@ public record Ticket(int phoneId, int block, String authenticator) {
   }
 
   /** Returns the MAC of an edge's time, which only edges and this ticket's holder can compute. */
-  public long computeTimeMac(long nonce, long edgeTimeUs) {
+  public long computeTimeMac(long nonce, long edgeTimeUs, boolean edgeStale) {
     WireWriter message =
-        new WireWriter().writeString("time").writeInt64(nonce).writeInt64(edgeTimeUs);
+        new WireWriter()
+            .writeString(edgeStale ? "stale time" : "time")
+            .writeInt64(nonce)
+            .writeInt64(edgeTimeUs);
     return ByteBuffer.wrap(Hmac.computeHmac(getAuthenticatorBytes(), message)).getLong();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -56,6 +57,18 @@ class FormatChangeTest {
     assertThat(phone.playouts)
         .map(TestPhone.Playout::segment)
         .contains(last.getManifest().segment().number());
+  }
+
+  @Test
+  @ExpectedToFail("A change to longer segments reserves the numbers of only 12 hours.")
+  void shouldSkipOnScheduleAfterTwelveHoursWithoutAnyRecord() {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    network.streamSegments(2);
+    long absenceMs = Timeline.MAX_AGE_MS + 60_000;
+
+    phone.getNode().onTimer(phone.getLocalUs() + 1000 * absenceMs);
+
+    assertThat(phone.playouts.size()).isGreaterThan((int) absenceMs / 2000);
   }
 
   private void selectSegmentDuration(int segmentMs) {

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone restarts while no edge answers and the origin keeps publishing. */
 class RestartPlayoutTest {
@@ -60,7 +59,14 @@ class RestartPlayoutTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"empty cache", "damaged cache", "truncated cache", "reboot", "long absence"})
+      strings = {
+        "empty cache",
+        "damaged cache",
+        "truncated cache",
+        "reboot with the wall clock behind",
+        "reboot with the wall clock ahead",
+        "long absence"
+      })
   void shouldSkipNothingLateAfterRestartWithoutUsableCheckpoint(String cause) {
     startStream(2000);
     stopEdgesAndPhone(cause.equals("long absence") ? 70 : 20);
@@ -76,8 +82,9 @@ class RestartPlayoutTest {
       case "truncated cache" -> changeEntries(bytes -> Arrays.copyOf(bytes, 40));
       default -> {}
     }
-    if (cause.equals("reboot")) {
-      phone.restartNode();
+    if (cause.startsWith("reboot")) {
+      phone.wallClockErrorMs += cause.endsWith("ahead") ? 3_600_000 : -3_600_000;
+      phone.rebootDevice();
     } else {
       phone.restartProcess();
     }
@@ -88,14 +95,27 @@ class RestartPlayoutTest {
   }
 
   @Test
-  @ExpectedToFail("A reboot resets the only clock that the phone trusts.")
   void shouldSkipEveryWatchedSegmentAfterReboot() {
     startStream(2000);
     stopEdgesAndPhone(4);
-    phone.restartNode();
+    phone.rebootDevice();
     int firstWatched = watchThroughOutage(false);
 
     assertThat(phone.playouts).map(TestPhone.Playout::segment).contains(firstWatched);
+  }
+
+  @Test
+  void shouldLoseNoVideoToAWallClockThatSteppedDuringARebootIfAnEdgeAnswers() {
+    startStream(2000);
+    phone.wallClockErrorMs += 50_000;
+    phone.rebootDevice();
+    phone.playouts.clear();
+
+    phone.subscribeStream("live");
+    network.runFor(SEGMENT_US);
+    publishSegments(8);
+
+    assertThat(phone.listOutcomes()).hasSize(4).containsOnly(Outcome.FULL);
   }
 
   @Test

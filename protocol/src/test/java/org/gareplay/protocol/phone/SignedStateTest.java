@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How keys and directories reach phones, and what phones refuse. */
 class SignedStateTest {
@@ -75,7 +74,6 @@ class SignedStateTest {
   }
 
   @Test
-  @ExpectedToFail("A phone keeps the clip entries that it accepted under a leaked key")
   void shouldDropAForgedClipEntryAfterARotation() {
     List<TestSegment> segments = network.streamSegments(1);
     long matchId = member.directories.get(0).matchId();

@@ -5,6 +5,7 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestEdge;
@@ -102,5 +103,45 @@ class StaleServerTest {
     phone.receiveTowerMessage(0, new DownlinkMessage.RecordDelivery(outdated, 0).toBytes());
 
     assertThat(phone.directories).map(Directory::matchId).containsOnly(origin.getMatchId());
+  }
+
+  @Test
+  void shouldKeepMatchAndKeyAgainstProofOfStaleEdge() {
+    preferredEdge.originConnected = false;
+    origin.startEmptyMatch();
+    network.runFor(SECOND_US);
+    TestPhone phone = network.enrolMembers(1).get(0);
+    network.streamSegments(2);
+    phone.towerConnected = false;
+    network.runFor(15 * SECOND_US);
+    phone.directories.clear();
+    // Only the stale edge answers this relay, which forwards the request for the next key.
+    network.edges.get(1).running = false;
+    TestPhone relay = network.enrolMembers(1).get(0);
+    origin.releaseNextKey();
+    origin.activateKey();
+    phone.receiveFromPhone(relay, new FrameBody.RecordCopy(origin.captureSegment().record()));
+    network.runFor(SECOND_US);
+    assertThat(relay.listBroadcasts(FrameBody.TimeProof.class)).isNotEmpty();
+
+    phone.receiveRecord(
+        SignedRecord.signRecord(relay.directories.get(0), 1, 0, TestOrigin.getPrivateKey(0)));
+
+    assertThat(phone.directories).isEmpty();
+  }
+
+  @Test
+  void shouldRecoverThroughNeighboursWhileAllEdgesAreStale() {
+    network.enrolViewers(5);
+    network.streamSegments(2);
+    origin.running = false;
+    network.runFor(2 * SECOND_US);
+    TestPhone phone = network.addMember();
+    phone.towerConnected = false;
+
+    phone.requestSegments(0, 0);
+    network.runFor(20 * SECOND_US);
+
+    assertThat(phone.fetchedSegments).containsExactly(0);
   }
 }

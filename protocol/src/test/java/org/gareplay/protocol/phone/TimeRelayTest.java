@@ -91,7 +91,7 @@ class TimeRelayTest {
         phone.listBroadcasts(FrameBody.TimeRequest.class).get(0).nonce()
             + (defect.equals("other nonce") ? 1 : 0);
     long timeUs = network.getNowUs();
-    long mac = ticket.computeTimeMac(nonce, timeUs);
+    long mac = ticket.computeTimeMac(nonce, timeUs, false);
     phone.running = false;
     network.runFor(1000);
     phone.running = true;
@@ -123,7 +123,7 @@ class TimeRelayTest {
         new FrameBody.TimeProof(
             nonce,
             timeUs,
-            ticket.computeTimeMac(nonce, timeUs),
+            ticket.computeTimeMac(nonce, timeUs, false),
             network.origin.sealGrant(ticket, nonce)));
     network.runFor(SEGMENT_US + SECOND_US / 10 - 1000L * delayMs);
     phone.receiveSegment(segment, 0);
@@ -194,7 +194,10 @@ class TimeRelayTest {
     long timeUs = network.getNowUs();
     FrameBody.TimeProof proof =
         new FrameBody.TimeProof(
-            0, timeUs, ticket.computeTimeMac(0, timeUs), network.origin.sealGrant(ticket, 0));
+            0,
+            timeUs,
+            ticket.computeTimeMac(0, timeUs, false),
+            network.origin.sealGrant(ticket, 0));
     SignedRecord earlier = network.origin.publishDirectory(false);
     network.origin.publishNextMatch();
     TestPhone phone = network.enrolMembers(1).get(0);
@@ -232,7 +235,7 @@ class TimeRelayTest {
         new FrameBody.TimeProof(
             nonce,
             timeUs,
-            ticket.computeTimeMac(nonce, timeUs),
+            ticket.computeTimeMac(nonce, timeUs, false),
             network.origin.sealGrant(ticket, nonce)));
     for (Runnable step : recording) {
       step.run();

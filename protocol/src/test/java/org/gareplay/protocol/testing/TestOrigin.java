@@ -68,7 +68,7 @@ public final class TestOrigin {
   private Directory directory = Directory.EMPTY;
   private long matchId = 1;
   private long ticketMatchId = 1;
-  private int clipSequence;
+  private final List<SignedRecord> clipEntries = new ArrayList<>();
   private int keyIndex;
   private final KeyRing contentKeys = new KeyRing();
   private int releasedEpoch = 1;
@@ -170,7 +170,14 @@ public final class TestOrigin {
             List.of(
                 new Directory.Entry(liveId, "live", liveStopped, format),
                 new Directory.Entry(GOAL_CAMERA_ID, "goal-camera", false)));
-    return publishRecord(directory);
+    SignedRecord record = publishRecord(directory);
+    // Edges fetch the entries of an earlier key again, newest first.
+    for (int index = clipEntries.size() - 1; index >= 0; index--) {
+      if (clipEntries.get(index).getKeyIndex() < keyIndex) {
+        clipEntries.set(index, publishRecord(clipEntries.get(index).getBody()));
+      }
+    }
+    return record;
   }
 
   /** Replaces the stream "live" by another of that name. */
@@ -184,7 +191,7 @@ public final class TestOrigin {
   public void publishNextMatch() {
     ticketMatchId = ++matchId;
     keyIndex = 0;
-    clipSequence = 0;
+    clipEntries.clear();
     publishDirectory(false);
   }
 
@@ -311,7 +318,7 @@ public final class TestOrigin {
     ticketMatchId = newTicketMatchId;
     matchId++;
     keyIndex = 0;
-    clipSequence = 0;
+    clipEntries.clear();
     gopStartNumber = 0;
     segments.clear();
     schedules.clear();
@@ -340,17 +347,20 @@ public final class TestOrigin {
   private SignedRecord publishClipEntry(
       String name, List<TestSegment> clipSegments, boolean withdrawn) {
     SegmentId first = clipSegments.get(0).getManifest().segment();
-    return publishRecord(
+    ClipEntry entry =
         new ClipEntry(
             matchId,
-            ++clipSequence,
+            clipEntries.size() + 1,
             name,
             name,
             withdrawn,
             format.segmentMs() * clipSegments.size(),
             format,
             first.streamId(),
-            List.of(new ClipEntry.Run(first.number(), clipSegments.size()))));
+            List.of(new ClipEntry.Run(first.number(), clipSegments.size())));
+    SignedRecord record = publishRecord(entry);
+    clipEntries.add(record);
+    return record;
   }
 
   /** Answers an edge's fetch, unless the segment is a live one that no edge has been given. */

@@ -66,6 +66,10 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public final List<Failure> failures = new ArrayList<>();
   public final List<String> failedRequests = new ArrayList<>();
   public boolean acceptingRequestedVideo = true;
+  public boolean checksOutcomeOrder = true;
+
+  /** How far the device's wall clock is ahead. */
+  public long wallClockErrorMs;
 
   /** While false, the phone gets no timers, frames or messages. */
   public boolean running = true;
@@ -114,8 +118,14 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     restartNode();
   }
 
-  /** Starts a new state machine that keeps only {@link #store}. */
+  /** Starts a new state machine that keeps only {@link #store}: the wall clock is reset too. */
   public void restartNode() {
+    wallClockErrorMs -= 86_400_000;
+    rebootDevice();
+  }
+
+  /** Like {@link #restartNode}, but the wall clock continues. */
+  public void rebootDevice() {
     epochUs = network.getNowUs() - 1_234_567L * (id + 1);
     restartProcess();
   }
@@ -319,13 +329,20 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   }
 
   @Override
+  public long getWallClockMs() {
+    return network.getNowUs() / 1000 + wallClockErrorMs;
+  }
+
+  @Override
   public double getBatteryLevel() {
     return batteryLevel;
   }
 
   @Override
   public void onSegmentPlayed(PlayedSegment played) {
-    assertThat(played.number()).isGreaterThan(lastSegments.getOrDefault(played.stream(), -1));
+    if (checksOutcomeOrder) {
+      assertThat(played.number()).isGreaterThan(lastSegments.getOrDefault(played.stream(), -1));
+    }
     lastSegments.put(played.stream(), played.number());
     TestSegment source =
         network.origin.findSegment(

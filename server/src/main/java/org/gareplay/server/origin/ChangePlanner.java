@@ -2,6 +2,7 @@ package org.gareplay.server.origin;
 
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.CommandResult.Status;
 import org.jspecify.annotations.Nullable;
@@ -43,16 +44,16 @@ final class ChangePlanner {
     } else if (command instanceof Command.RetireFirstKey retire) {
       return state.getKeyIndex() > 0
           ? Change.NONE
-          : planChange(requestId, new Command.RotateKey(retire.privateKey()));
+          : planRotation(requestId, retire.privateKey(), KeyRotation.BEFORE_MATCH_MS);
     } else if (command instanceof Command.RotateKey rotate) {
-      return new Change(
-          requestId,
-          state.getSigner().signRotation(rotate.privateKey(), time.getNowMs()),
-          null,
-          rotate.privateKey(),
-          null);
+      return planRotation(requestId, rotate.privateKey(), time.getNowMs());
     }
     return streams.planChange(requestId, command);
+  }
+
+  private Change planRotation(long requestId, byte[] privateKey, long signedAtMs) {
+    return new Change(
+        requestId, state.getSigner().signRotation(privateKey, signedAtMs), null, privateKey, null);
   }
 
   private Clip planClip(Command.ClipCommand command) {

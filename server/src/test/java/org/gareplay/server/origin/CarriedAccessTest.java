@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.record.KeyRotation;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -40,6 +42,11 @@ class CarriedAccessTest {
       cluster.assertConverged();
       assertThat(IntStream.range(0, ticketCount))
           .allMatch(id -> cluster.edge.tickets.getSerial(id) == 1);
+      assertThat(cluster.edge.keyChain.getRotations())
+          .map(SignedRecord::getSignedAtMs)
+          .containsExactly(KeyRotation.BEFORE_MATCH_MS);
+      assertThat(cluster.edge.directory.streams()).isNotEmpty();
+      assertThat(cluster.edge.lastKeyIndex).isOne();
       for (int id = 0; id < 3; id++) {
         assertThat(cluster.getOrigin(id).getStatus().problem()).isNull();
         assertThat(cluster.getOrigin(id).getStatus().keyIndex()).isOne();

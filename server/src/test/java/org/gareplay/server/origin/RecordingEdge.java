@@ -40,7 +40,7 @@ final class RecordingEdge implements EdgeNode {
 
   final KeyRing contentKeys = new KeyRing();
   TicketRegistry tickets = new TicketRegistry(0);
-  private KeyChain keyChain =
+  KeyChain keyChain =
       new KeyChain(
           SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), 0, SignedRecord::isSignedBy);
 

@@ -66,12 +66,13 @@ public final class KeyService {
    * Answers a request that a neighbour has forwarded. The request is not authenticated, but only
    * the holder of the valid ticket can use the answer.
    */
-  public FrameBody.TimeProof createProof(long nowUs, UplinkMessage.TimeProofRequest request) {
+  public FrameBody.TimeProof createProof(
+      long nowUs, UplinkMessage.TimeProofRequest request, boolean stale) {
     Ticket ticket = tickets.issueTicket(ticketSecret, request.phoneId(), request.ticketBlock());
     return new FrameBody.TimeProof(
         request.nonce(),
         nowUs,
-        ticket.computeTimeMac(request.nonce(), nowUs),
+        ticket.computeTimeMac(request.nonce(), nowUs, stale),
         key.epoch() == 0 ? null : createGrant().sealGrant(ticket, request.nonce()));
   }
 

@@ -1,7 +1,9 @@
 package org.gareplay.protocol.edge.catalogue;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -103,6 +106,7 @@ public final class ContentCatalogue {
   private final Map<RecordKey, SignedRecord> clipsByName = new HashMap<>();
   private final Map<Integer, Set<String>> publishedNamesByStreamId = new HashMap<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
+  private final Deque<SignedRecord> renewedEntries = new ArrayDeque<>();
 
   /** Per index, the latest encoded source symbol: all clusters need a live generation at once. */
   private final byte[][] sourceSymbols = new byte[GenerationInfo.MAX_SYMBOL_COUNT][];
@@ -262,7 +266,11 @@ public final class ContentCatalogue {
     }
     if (body instanceof ClipEntry clip && clipsBySequence.containsKey(clip.sequence())) {
       // After a key rotation, the origin repeats the entries under the new key.
-      clipsBySequence.put(clip.sequence(), record);
+      SignedRecord previous = Objects.requireNonNull(clipsBySequence.put(clip.sequence(), record));
+      if (record.getKeyIndex() > previous.getKeyIndex()
+          && clip.sequence() > clipsBySequence.lastKey() - ClipEntry.SYNCHRONISED_COUNT) {
+        renewedEntries.add(record);
+      }
       clipsByName.computeIfPresent(
           RecordKey.forClipName(clip.name()),
           (name, held) -> held.getBody().equals(clip) ? record : held);
@@ -285,6 +293,14 @@ public final class ContentCatalogue {
     return body instanceof KeyRotation
         && record.getKeyIndex() == rotations.size()
         && rotations.add(record);
+  }
+
+  /**
+   * Returns the next synchronised entry that the origin has signed again. Phones need these before
+   * they revoke the old key; a burst would overflow the heads' queues.
+   */
+  public @Nullable SignedRecord pollRenewedEntry() {
+    return renewedEntries.poll();
   }
 
   private boolean addManifest(Manifest manifest, SignedRecord record) {

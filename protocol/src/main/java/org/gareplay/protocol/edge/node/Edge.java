@@ -144,6 +144,10 @@ public final class Edge implements EdgeNode {
     }
   }
 
+  private boolean isStale(long nowUs) {
+    return catalogue.getTimelines().getState(nowUs) == FeedState.STALE;
+  }
+
   private void sendTimeReply(long nowUs, int connectionId, long requestSentAtUs) {
     downlink.sendMessage(
         connectionId,
@@ -170,8 +174,7 @@ public final class Edge implements EdgeNode {
     if (session == null
         || !session.getStatus().ticket().equals(status.ticket())
         || session.getStatus().block() != status.block()) {
-      if (catalogue.getTimelines().getState(nowUs) == FeedState.STALE
-          && keys.checkTicket(status.ticket()) != TicketRegistry.Validity.VALID) {
+      if (isStale(nowUs) && keys.checkTicket(status.ticket()) != TicketRegistry.Validity.VALID) {
         // The ticket may be newer than this edge's registry. The reply makes the phone try another.
         sendTimeReply(nowUs, connectionId, status.sentAtUs());
         return;
@@ -269,7 +272,7 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
       downlink.sendMessage(
           session.connectionId,
-          new DownlinkMessage.TimeProofDelivery(keys.createProof(nowUs, request)));
+          new DownlinkMessage.TimeProofDelivery(keys.createProof(nowUs, request, isStale(nowUs))));
     } else if (message instanceof UplinkMessage.ChecksumRequest request) {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request
@@ -280,8 +283,7 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.HearingReport report) {
       cluster.scheduler.onHearingReport(session, report);
     } else if (message instanceof UplinkMessage.Leave leave) {
-      sector.onLeave(
-          nowUs, session, leave, catalogue.getTimelines().getState(nowUs) == FeedState.STALE);
+      sector.onLeave(nowUs, session, leave, isStale(nowUs));
     }
   }
 
@@ -380,6 +382,10 @@ public final class Edge implements EdgeNode {
         downlink.takeSentBytes(),
         sector.listHeads(),
         sector.getServedShare());
+    SignedRecord renewed = catalogue.pollRenewedEntry();
+    if (renewed != null) {
+      scheduler.onRecord(nowUs, renewed);
+    }
     scheduler.stripeVideo(nowUs);
     directDownloads.setMinWindowBytes(scheduler.getWindowBytes());
     directDownloads.serveRequests(nowUs, tower.isCongested());

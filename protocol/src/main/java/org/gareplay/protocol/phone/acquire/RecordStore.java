@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.content.ContentEngine;
@@ -29,7 +30,6 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.time.Times;
-import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
@@ -73,7 +73,9 @@ public final class RecordStore {
 
   private boolean edgeStale;
   private long timelineMs;
-  private boolean hasRevokedKeys;
+  private int revokedKeyCount;
+  private int replacementCount;
+  private int revocationCount;
   private long acceptedAtUs = Times.NEVER_US;
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
@@ -168,13 +170,39 @@ public final class RecordStore {
 
   /** Every overheard copy of a record is compared with these fields, and most need no more. */
   private void updateVersions() {
-    hasRevokedKeys = keys.hasRevokedKeys();
+    if (keys.getReplacementCount() > replacementCount) {
+      directoryRecord = null;
+      timelineRecord = null;
+      clock.reset();
+      revokeRecords(record -> true);
+    } else if (keys.getRevokedKeyCount() > revokedKeyCount) {
+      revokeRecords(keys::isRevoked);
+    }
+    replacementCount = keys.getReplacementCount();
+    revokedKeyCount = keys.getRevokedKeyCount();
     directoryVersion = hasCurrentMatch() && isValid(directoryRecord) ? directory.version() : -1;
     timelineMs = hasCurrentMatch() && isValid(timelineRecord) ? getTimeline().timeMs() : 0;
   }
 
+  /** Discards what a leaked key may have signed. Content stays, for the renewed manifests. */
+  private void revokeRecords(Predicate<SignedRecord> isRevoked) {
+    revocationCount++;
+    latestManifests.values().removeIf(isRevoked);
+    cache.removeManifests(isRevoked);
+    catalogue.revokeEntries(isRevoked, this::reportUnconfirmed);
+  }
+
+  private void reportUnconfirmed(String clip) {
+    listener.onClipConfirmationChanged(clip, false);
+  }
+
+  /** Returns how often the records of a signing key have become void. */
+  public int getRevocationCount() {
+    return revocationCount;
+  }
+
   private boolean isValid(@Nullable SignedRecord record) {
-    return record != null && !(hasRevokedKeys && keys.isRevoked(record));
+    return record != null && !(revokedKeyCount > 0 && keys.isRevoked(record));
   }
 
   /** An edge that is cut from the origin may still serve an earlier match. */
@@ -182,29 +210,33 @@ public final class RecordStore {
     edgeStale = stale;
   }
 
-  private boolean mayEdgeReplaceMatch() {
-    return !edgeStale || (!matchConfirmed && directoryRecord == null);
+  public boolean isEdgeStale() {
+    return edgeStale;
   }
 
-  /** Applies a grant, and returns false if it is outdated or not the answer to {@code nonce}. */
-  public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
+  private boolean mayReplaceMatch(boolean stale) {
+    return !stale || (!matchConfirmed && directoryRecord == null);
+  }
+
+  /**
+   * Applies a grant, and returns false if it is outdated or not the answer to {@code nonce}.
+   *
+   * @param stale whether the edge that sealed it was cut from the origin
+   */
+  public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce, boolean stale) {
     KeyGrant grant = sealed.openGrant(ticket, nonce);
     if (grant == null) {
       return false;
     }
     if (grant.matchId() != keys.getMatchId()) {
-      if (!mayEdgeReplaceMatch() && nonce == DownlinkMessage.KeyDelivery.NONCE) {
+      if (!mayReplaceMatch(stale)) {
         return false;
       }
       replaceKeyChain(grant.matchId());
     }
     matchConfirmed = true;
     contentKeys.addGrant(grant);
-    if (keys.confirmRotations(grant.signingKeys())) {
-      directoryRecord = null;
-      timelineRecord = null;
-      clock.reset();
-    }
+    keys.confirmRotations(grant.signingKeys());
     updateVersions();
     return true;
   }
@@ -216,7 +248,7 @@ public final class RecordStore {
             ? update.version() > directory.version()
             : directoryRecord == null;
     KeyChain candidate = keys.createChainFor(record.getMatchId());
-    if (((fromEdge && mayEdgeReplaceMatch()) || (newer && !matchConfirmed))
+    if (((fromEdge && mayReplaceMatch(edgeStale)) || (newer && !matchConfirmed))
         && record.getKeyIndex() == 0
         && canVerify(fromEdge)
         && candidate.acceptRecord(record)) {
@@ -231,6 +263,8 @@ public final class RecordStore {
       clock.reset();
     }
     keys = keys.createChainFor(matchId);
+    replacementCount = 0;
+    revokedKeyCount = 0;
   }
 
   public FrameBody.Beacon createBeacon(boolean idle) {
@@ -296,7 +330,12 @@ public final class RecordStore {
     if (directoryVersion < 0 && !fromEdge) {
       requests.requestRecord(RecordRequests.FIRST_DIRECTORY, RecordRequests.Route.RADIO_ONLY);
     }
-    if (!(isForeign(record) || isNew(record, fromEdge)) || !verifyRecord(record, fromEdge)) {
+    if (!(isForeign(record) || isNew(record, fromEdge))) {
+      return false;
+    }
+    boolean verified = verifyRecord(record, fromEdge);
+    updateVersions();
+    if (!verified) {
       return false;
     }
     acceptedAtUs = timer.getNowUs();
@@ -329,8 +368,7 @@ public final class RecordStore {
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
       boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
-      boolean changed =
-          catalogue.addEntry(clip, record, name -> listener.onClipConfirmationChanged(name, false));
+      boolean changed = catalogue.addEntry(record, this::reportUnconfirmed);
       if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) {
         requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
       }
@@ -387,7 +425,7 @@ public final class RecordStore {
           && findManifest(announcement.generation().segment()) == null;
     }
     if (body instanceof Manifest manifest) {
-      return !isValid(findManifest(manifest.segment()));
+      return findManifest(manifest.segment()) == null;
     }
     if (body instanceof Timeline timeline) {
       return timeline.timeMs() > timelineMs && hasCurrentMatch();
@@ -397,9 +435,8 @@ public final class RecordStore {
     }
     if (body instanceof ClipEntry clip) {
       return clip.matchId() == directory.matchId()
-          && (isRevokedClip(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))
-              || catalogue.isNew(
-                  clip, fromEdge && requests.isPending(RecordKey.forClipName(clip.name()))));
+          && catalogue.isNew(
+              record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
     }
     return record.getKeyIndex() >= keys.getSettledCount();
   }
@@ -469,12 +506,12 @@ public final class RecordStore {
       return findManifest(key.getSegment());
     }
     SegmentState best = cache.findBestRendition(covering.segment());
-    if (best != null && isValid(best.manifestRecord)) {
+    if (best != null && best.manifestRecord != null) {
       return best.manifestRecord;
     }
     // After a rotation, the edge renews only one rendition's manifest.
     for (SegmentState segment : cache.listRenditions(covering.segment())) {
-      if (isValid(segment.manifestRecord)) {
+      if (segment.manifestRecord != null) {
         return segment.manifestRecord;
       }
     }
@@ -485,7 +522,7 @@ public final class RecordStore {
   public void forwardRequests(List<RecordKey> requestedKeys) {
     for (RecordKey key : requestedKeys) {
       if (findRecord(key) == null
-          && (key.kind() == RecordKey.Kind.MANIFEST || isRevokedClip(key) || isEarlierEntry(key))) {
+          && (key.kind() == RecordKey.Kind.MANIFEST || isEarlierEntry(key))) {
         requests.requestRecord(key, RecordRequests.Route.FORWARDED);
       }
     }
@@ -495,11 +532,6 @@ public final class RecordStore {
     return key.kind() == RecordKey.Kind.CLIP
         && key.value() > 0
         && key.value() <= catalogue.getSequence();
-  }
-
-  private boolean isRevokedClip(RecordKey key) {
-    SignedRecord held = key.kind() == RecordKey.Kind.CLIP ? findHeldRecord(key) : null;
-    return held != null && keys.isRevoked(held);
   }
 
   /** Returns those of the requested records that this phone holds. */

@@ -1,7 +1,6 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.SplittableRandom;
-import java.util.function.ObjLongConsumer;
 import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.access.ContentKeys;
@@ -41,6 +40,11 @@ public final class TimeRelay {
   /** A request that a neighbour has passed on is repeated, which recovers a lost answer. */
   private static final int MAX_ATTEMPT_COUNT = 5;
 
+  /** Receives the grant of a proof, and whether its edge was cut from the origin. */
+  public interface GrantListener {
+    void onGrant(KeyGrant.Sealed grant, long nonce, boolean stale);
+  }
+
   /** What a frame suggests about its sender's path to an edge, weakest first. */
   private enum Evidence {
     NONE,
@@ -71,7 +75,7 @@ public final class TimeRelay {
   private final HeadActivity heads;
   private final ContentKeys keys;
   private final ProofForwarder forwarder;
-  private final ObjLongConsumer<KeyGrant.Sealed> grantListener;
+  private final GrantListener grantListener;
 
   /** The neighbour to ask next, or -1 if none has been heard since the last request. */
   private int relayId = -1;
@@ -107,7 +111,7 @@ public final class TimeRelay {
       EdgeSelector edge,
       HeadActivity heads,
       ContentKeys keys,
-      ObjLongConsumer<KeyGrant.Sealed> grantListener) {
+      GrantListener grantListener) {
     this.config = config;
     this.timer = timer;
     this.clock = clock;
@@ -183,16 +187,20 @@ public final class TimeRelay {
   }
 
   private void acceptProof(FrameBody.TimeProof proof, long receivedAtUs) {
-    if (receivedAtUs < answerDeadlineUs
-        && proof.nonce() == nonce
-        && proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs())) {
+    if (receivedAtUs >= answerDeadlineUs || proof.nonce() != nonce) {
+      return;
+    }
+    boolean stale = proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs(), true);
+    if (stale || proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs(), false)) {
       answerDeadlineUs = Times.NEVER_US;
       KeyGrant.Sealed grant = proof.grant();
       boolean keyDue = keys.isGrantDue();
       if (grant != null) {
-        grantListener.accept(grant, nonce);
+        grantListener.onGrant(grant, nonce, stale);
       }
-      clock.addRoundTrip(requestedAtUs, receivedAtUs, proof.edgeTimeUs());
+      if (!stale || !clock.isAheadOf(requestedAtUs, proof.edgeTimeUs())) {
+        clock.addRoundTrip(requestedAtUs, receivedAtUs, proof.edgeTimeUs());
+      }
       timeoutUs = keyDue && !keys.isGrantDue() ? FIRST_TIMEOUT_US : timeoutUs;
       underWay = false;
       askedEvidence = Evidence.NONE;

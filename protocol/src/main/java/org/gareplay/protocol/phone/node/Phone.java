@@ -31,6 +31,7 @@ import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.link.RadioSurvey;
+import org.gareplay.protocol.phone.playout.Checkpoint;
 import org.gareplay.protocol.phone.playout.LivePlayout;
 import org.gareplay.protocol.phone.playout.ReplayPlayout;
 import org.gareplay.protocol.phone.relay.HeadRelay;
@@ -158,7 +159,15 @@ public final class Phone implements PhoneNode {
     headRepair = new HeadRepair(timer, locality, sender, edge, cache, records, direct, headRelay);
     LiveRequests liveRequests =
         new LiveRequests(timer, direct, cache, requests, edge, heads, ladder);
-    live = new LivePlayout(listener, timer, clock, cache, records, liveRequests, store);
+    live =
+        new LivePlayout(
+            listener,
+            timer,
+            clock,
+            cache,
+            records,
+            liveRequests,
+            new Checkpoint(store, clock, records, host::getWallClockMs));
     fetcher =
         new SegmentFetcher(
             timer,
@@ -204,8 +213,8 @@ public final class Phone implements PhoneNode {
             config, timer, clock, random, counters, sender, duty, edge, heads, keys, this::onGrant);
   }
 
-  private void onGrant(KeyGrant.Sealed grant, long nonce) {
-    if (records.acceptGrant(grant, nonce)) {
+  private void onGrant(KeyGrant.Sealed grant, long nonce, boolean stale) {
+    if (records.acceptGrant(grant, nonce, stale)) {
       if (ticketRejected) {
         listener.onRejectionEnded();
       }
@@ -405,7 +414,7 @@ public final class Phone implements PhoneNode {
       head.onAssignment(assignment);
       budget.setGranted(assignment.schedule().spare());
     } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {
-      onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE);
+      onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE, records.isEdgeStale());
     } else if (message instanceof DownlinkMessage.LeaseRenewals renewals) {
       head.onRenewals(renewals);
     } else if (message instanceof DownlinkMessage.ProbeRequest) {

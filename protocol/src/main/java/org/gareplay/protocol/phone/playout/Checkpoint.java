@@ -3,6 +3,7 @@ package org.gareplay.protocol.phone.playout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
@@ -15,10 +16,10 @@ import org.gareplay.protocol.wire.WireWriter;
 
 /**
  * Keeps match time and the signed schedule across a restart, so that a phone which then hears
- * nothing still skips on time. The local clock counts from the device's boot, so after a reboot it
- * understates the elapsed time, and the restored match time is still a lower bound.
+ * nothing still skips on time. The local clock counts from the device's boot. If it has gone back,
+ * the wall clock measures the absence; the first round trip corrects its error.
  */
-final class Checkpoint {
+public final class Checkpoint {
   private static final long CONTENT_ID = Long.MIN_VALUE;
 
   /** The absence that the durability promise covers. An older match may have ended. */
@@ -27,9 +28,12 @@ final class Checkpoint {
   private final ContentStore store;
   private final ProtocolClock clock;
   private final RecordStore records;
+  private final LongSupplier wallClockMs;
   private long dueUs = Times.NEVER_US;
 
-  Checkpoint(ContentStore store, ProtocolClock clock, RecordStore records) {
+  public Checkpoint(
+      ContentStore store, ProtocolClock clock, RecordStore records, LongSupplier wallClockMs) {
+    this.wallClockMs = wallClockMs;
     this.store = store;
     this.clock = clock;
     this.records = records;
@@ -50,7 +54,7 @@ final class Checkpoint {
     WireWriter writer = new WireWriter().writeInt64(nowUs).writeInt64(dueUs);
     writer.writeInt64(clock.getEarliestTimeUs(0));
     writer.writeList(records.findRecords(keys), (out, record) -> out.writeBlob(record.getBytes()));
-    byte[] body = writer.toByteArray();
+    byte[] body = writer.writeInt64(wallClockMs.getAsLong()).toByteArray();
     store.putContent(
         CONTENT_ID,
         new WireWriter().writeBlob(body).writeInt32(Arrays.hashCode(body)).toByteArray());
@@ -63,15 +67,22 @@ final class Checkpoint {
       WireReader envelope = new WireReader(entry == null ? new byte[0] : entry);
       byte[] body = envelope.readBlob();
       WireReader reader = new WireReader(body);
-      if (envelope.readInt32() == Arrays.hashCode(body)
-          && nowUs >= reader.readInt64()
-          && nowUs <= reader.readInt64() + MAX_ABSENCE_US) {
-        long offsetUs = reader.readInt64();
-        reader
-            .readList(body.length, in -> SignedRecord.parseRecord(in.readBlob()))
-            .forEach(record -> records.acceptRecord(record, false));
+      if (envelope.readInt32() != Arrays.hashCode(body)) {
+        return;
+      }
+      long savedAtUs = reader.readInt64();
+      long maxElapsedUs = reader.readInt64() - savedAtUs + MAX_ABSENCE_US;
+      long matchTimeUs = savedAtUs + reader.readInt64();
+      List<SignedRecord> saved =
+          reader.readList(body.length, in -> SignedRecord.parseRecord(in.readBlob()));
+      long elapsedUs =
+          nowUs >= savedAtUs
+              ? nowUs - savedAtUs
+              : 1000 * (wallClockMs.getAsLong() - reader.readInt64() - 1); // Rounded down.
+      if (elapsedUs >= 0 && elapsedUs <= maxElapsedUs) {
+        saved.forEach(record -> records.acceptRecord(record, false));
         if (records.getTimeline().timeMs() > 0) {
-          clock.restoreTime(nowUs, nowUs + offsetUs);
+          clock.restoreTime(nowUs, matchTimeUs + elapsedUs);
         }
       }
     } catch (MalformedMessageException e) {

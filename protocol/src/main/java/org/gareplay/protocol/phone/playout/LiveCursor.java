@@ -94,6 +94,12 @@ final class LiveCursor {
     }
   }
 
+  /** Returns whether the position or a record is beyond {@code number} or {@code timeMs}. */
+  boolean exceedsLimits(int number, long timeMs) {
+    return Math.max(nextNumber, schedule.getLatestNumber()) > number
+        || schedule.getKnownAtMs() > timeMs;
+  }
+
   boolean isNeeded(SegmentId segment) {
     return segment.streamId() == stream.streamId()
         && segment.number() >= nextNumber

@@ -2,7 +2,6 @@ package org.gareplay.protocol.phone.playout;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PlayedSegment;
 import org.gareplay.protocol.phone.acquire.LiveRequests;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class LivePlayout {
   /** Exceeds any correction of a clock that was current. */
   private static final long MIN_JUMP_US = 10_000_000;
+
+  /** Exceeds the lead of true records over a recent timeline, also at five times real time. */
+  private static final long MAX_LEAD_MS = 60_000;
 
   private final PhoneListener listener;
   private final LocalTimer timer;
@@ -48,6 +50,7 @@ public final class LivePlayout {
 
   private boolean stopped;
   private int missedCount;
+  private int revocationCount;
   private @Nullable LiveCursor cursor;
 
   public LivePlayout(
@@ -57,14 +60,14 @@ public final class LivePlayout {
       SegmentCache cache,
       RecordStore records,
       LiveRequests requests,
-      ContentStore store) {
+      Checkpoint checkpoint) {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
     this.cache = cache;
     this.records = records;
     this.requests = requests;
-    checkpoint = new Checkpoint(store, clock, records);
+    this.checkpoint = checkpoint;
   }
 
   /** Returns the watched stream, or 0. */
@@ -138,8 +141,30 @@ public final class LivePlayout {
       resolveStream();
     } else if (cursor != null && body instanceof Timeline timeline) {
       cursor.onTimeline(timeline);
+      discardForgedSchedule(cursor, timeline);
     } else if (cursor != null && body instanceof Manifest manifest) {
       cursor.onManifest(manifest);
+    }
+  }
+
+  /** Starts again after a key's revocation, if its records led the cursor into the future. */
+  private void discardForgedSchedule(LiveCursor current, Timeline timeline) {
+    Timeline.Stream stream = timeline.findStream(getStreamId());
+    long ageUs = clock.getEarliestTimeUs(timer.getNowUs()) - 1000 * timeline.timeMs();
+    if (revocationCount == records.getRevocationCount()
+        || stream == null
+        || !clock.isConfirmed()
+        || ageUs > MIN_JUMP_US) {
+      return;
+    }
+    revocationCount = records.getRevocationCount();
+    long limitMs = timeline.timeMs() + MAX_LEAD_MS;
+    if (current.exceedsLimits(stream.getNumberAt(limitMs), limitMs)) {
+      resumeNumbers.computeIfPresent(
+          getStreamId(), (id, number) -> number > stream.getNumberAt(limitMs) ? null : number);
+      cursor = null;
+      watchedSinceUs = timer.getNowUs();
+      resolveStream();
     }
   }
 

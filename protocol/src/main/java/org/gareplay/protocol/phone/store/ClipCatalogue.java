@@ -2,11 +2,14 @@ package org.gareplay.protocol.phone.store;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
@@ -17,7 +20,10 @@ public final class ClipCatalogue {
   private static final int MAX_CLIP_COUNT = 1024;
 
   private final NavigableMap<Integer, SignedRecord> recentRecords = new TreeMap<>();
-  private final Map<String, ClipEntry> clipsByName = new LinkedHashMap<>();
+  private final Map<String, SignedRecord> recordsByName = new LinkedHashMap<>();
+
+  /** The clips whose entries may be forged. Only a request looks them up, to spare the tower. */
+  private final Set<String> revokedNames = new HashSet<>();
 
   /** By descending sequence, the listed clips that a missed entry may have withdrawn. */
   private final Map<Integer, String> unconfirmedNames = new TreeMap<>(Comparator.reverseOrder());
@@ -28,7 +34,8 @@ public final class ClipCatalogue {
   /** Forgets the catalogue of an earlier match. */
   public void clear() {
     recentRecords.clear();
-    clipsByName.clear();
+    recordsByName.clear();
+    revokedNames.clear();
     unconfirmedNames.clear();
     sequence = 0;
   }
@@ -39,8 +46,16 @@ public final class ClipCatalogue {
 
   /** Returns the current entry of a clip, or null if it is unknown or unconfirmed. */
   public @Nullable ClipEntry findClip(String name) {
-    ClipEntry clip = clipsByName.get(name);
-    return clip == null || unconfirmedNames.containsKey(clip.sequence()) ? null : clip;
+    SignedRecord record = recordsByName.get(name);
+    return record == null
+            || revokedNames.contains(name)
+            || unconfirmedNames.containsKey(getClip(record).sequence())
+        ? null
+        : getClip(record);
+  }
+
+  private static ClipEntry getClip(SignedRecord record) {
+    return (ClipEntry) record.getBody();
   }
 
   public @Nullable SignedRecord findRecord(int entrySequence) {
@@ -60,25 +75,58 @@ public final class ClipCatalogue {
     return unconfirmedNames.values();
   }
 
-  /** Old entries are accepted only as the answer to a lookup: any other could undo a withdrawal. */
-  public boolean isNew(ClipEntry clip, boolean lookedUp) {
-    return (clip.sequence() > sequence && !recentRecords.containsKey(clip.sequence()))
+  /**
+   * Old entries are accepted only as the answer to a lookup, or under a later key than the one held
+   * for their sequence: any other could undo a withdrawal.
+   */
+  public boolean isNew(SignedRecord record, boolean lookedUp) {
+    ClipEntry clip = getClip(record);
+    SignedRecord held = recentRecords.get(clip.sequence());
+    return (held == null ? clip.sequence() > sequence : record.getKeyIndex() > held.getKeyIndex())
         || (lookedUp && findClip(clip.name()) == null);
   }
 
   /**
-   * Adds a verified entry, and returns whether it is newer than the one held for its name.
+   * Adds a verified entry, and returns whether it replaces another one for its name.
    *
    * @param unconfirmedListener receives each clip that the entry shows to be unconfirmed
    */
-  public boolean addEntry(
-      ClipEntry clip, SignedRecord record, Consumer<String> unconfirmedListener) {
+  public boolean addEntry(SignedRecord record, Consumer<String> unconfirmedListener) {
+    ClipEntry clip = getClip(record);
+    // A forged sequence can exceed the true one, but only the answer to a lookup proves that.
+    boolean replacesRevoked = revokedNames.contains(clip.name()) && !isNew(record, false);
     recentRecords.put(clip.sequence(), record);
+    advanceSequence(unconfirmedListener);
+    SignedRecord held = recordsByName.get(clip.name());
+    ClipEntry current = held == null ? null : getClip(held);
+    if (current != null && current.sequence() > clip.sequence() && !replacesRevoked) {
+      return false;
+    }
+    clearUnconfirmed(held);
+    if (!clip.equals(current)) {
+      recordsByName.remove(clip.name()); // Eviction follows the latest entry.
+    }
+    recordsByName.put(clip.name(), record);
+    if (recordsByName.size() > MAX_CLIP_COUNT) {
+      clearUnconfirmed(recordsByName.remove(recordsByName.keySet().iterator().next()));
+    }
+    return !clip.equals(current);
+  }
+
+  private void clearUnconfirmed(@Nullable SignedRecord record) {
+    if (record != null && !revokedNames.remove(getClip(record).name())) {
+      unconfirmedNames.remove(getClip(record).sequence());
+    }
+  }
+
+  private void advanceSequence(Consumer<String> unconfirmedListener) {
     int oldestExcluded = recentRecords.lastKey() - ClipEntry.SYNCHRONISED_COUNT;
     if (sequence < oldestExcluded) {
-      for (ClipEntry older : clipsByName.values()) {
+      for (SignedRecord record : recordsByName.values()) {
+        ClipEntry older = getClip(record);
         if (!older.withdrawn()
             && older.sequence() <= oldestExcluded
+            && !revokedNames.contains(older.name())
             && unconfirmedNames.put(older.sequence(), older.name()) == null) {
           unconfirmedListener.accept(older.name());
         }
@@ -89,20 +137,23 @@ public final class ClipCatalogue {
     while (recentRecords.containsKey(sequence + 1)) {
       sequence++;
     }
-    ClipEntry current = clipsByName.get(clip.name());
-    if (current != null && current.sequence() <= clip.sequence()) {
-      unconfirmedNames.remove(current.sequence());
+  }
+
+  /** Distrusts the entries that a leaked key may have signed, and expects their sequences again. */
+  public void revokeEntries(
+      Predicate<SignedRecord> isRevoked, Consumer<String> unconfirmedListener) {
+    recordsByName.forEach(
+        (name, record) -> {
+          if (isRevoked.test(record) && revokedNames.add(name)) {
+            unconfirmedNames.remove(getClip(record).sequence(), name);
+            unconfirmedListener.accept(name);
+          }
+        });
+    if (recentRecords.values().removeIf(isRevoked)) {
+      sequence = 0;
+      if (!recentRecords.isEmpty()) {
+        advanceSequence(unconfirmedListener);
+      }
     }
-    if (current != null && current.sequence() >= clip.sequence()) {
-      return false;
-    }
-    clipsByName.remove(clip.name()); // Eviction follows the latest entry.
-    clipsByName.put(clip.name(), clip);
-    if (clipsByName.size() > MAX_CLIP_COUNT) {
-      ClipEntry oldest = clipsByName.values().iterator().next();
-      clipsByName.remove(oldest.name());
-      unconfirmedNames.remove(oldest.sequence());
-    }
-    return true;
   }
 }

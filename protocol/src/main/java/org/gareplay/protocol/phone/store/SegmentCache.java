@@ -259,6 +259,15 @@ public final class SegmentCache {
     new ArrayList<>(sortedSegments.values()).forEach(this::removeSegment);
   }
 
+  /** Forgets the manifests that match {@code filter}, but keeps their generations. */
+  public void removeManifests(Predicate<SignedRecord> filter) {
+    for (SegmentState segment : segments.values()) {
+      if (segment.manifestRecord != null && filter.test(segment.manifestRecord)) {
+        segment.manifestRecord = null;
+      }
+    }
+  }
+
   public void removeSegment(SegmentState segment) {
     segment.generations.forEach(this::removeGeneration);
     segments.remove(segment.id);
