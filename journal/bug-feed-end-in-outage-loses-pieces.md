@@ -7,5 +7,4 @@
   a restart. DELETE answers after `EndFeed`, whose reason names the unsaved duration. Idle time is counted in watchdog ticks while the replica is current, so
   neither a pause nor an outage ends a camera.
 - **Test:** `FeedDurabilityTest`.
-- **Cost:** DELETE blocks for up to 20 s and can get 503 or 410. A replica that is lost for 30 s still takes its unsaved video with it, which the 412 and
-  `end_reason` say.
+- **Cost:** DELETE blocks for up to 20 s and can get 503 or 410. The loss of the replica itself is [another bug](bug-lost-feed-replica-loses-video.md).

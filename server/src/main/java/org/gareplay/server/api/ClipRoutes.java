@@ -14,11 +14,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Catalogue;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.MatchState;
+import org.gareplay.server.origin.Names;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class ClipRoutes {
   record ClipView(
       String name,
       String title,
+      @Nullable String streamTitle,
       String kind,
       String state,
       int durationMs,
@@ -252,6 +255,7 @@ final class ClipRoutes {
     return new ClipView(
         clip.name(),
         clip.title(),
+        clip.kind() == Clip.Kind.FAN_FEED ? getStreamTitle(match, clip) : null,
         formatConstant(clip.kind()),
         formatConstant(clip.state()),
         content.getPlayedMs(),
@@ -274,6 +278,11 @@ final class ClipRoutes {
     int streamId = clip.content().streamId();
     return match.getDirectory().isStopped(streamId)
         || (clip.isOpen() && match.getCatalogue().isWithdrawnFeed(streamId));
+  }
+
+  private static String getStreamTitle(MatchState match, Clip feed) {
+    Directory.Entry stream = match.getDirectory().findStream(feed.name());
+    return stream == null ? Names.shortenToStreamTitle(feed.title()) : stream.title();
   }
 
   private static String formatConstant(Enum<?> constant) {

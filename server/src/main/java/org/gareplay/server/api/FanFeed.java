@@ -23,16 +23,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One recording of a fan's live camera. It is transcoded from the start so that the operator can
- * preview it, but only segments that begin after the approval are published.
+ * preview it, but only segments that begin after the approval are published. They follow the
+ * unsaved video of the feed's earlier recordings, which is transcoded from their stored bytes.
  */
 final class FanFeed {
   static final String STOPPED_REASON = "the camera was stopped";
 
   private static final Logger logger = LoggerFactory.getLogger(FanFeed.class);
   private static final String FAILED_REASON = "the camera's video could not be processed";
+  static final String UNSAVED_SUFFIX = "; its last video was not saved";
   private static final int IDLE_TIMEOUT_SECONDS = 15;
   private static final Duration APPROVAL_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration MAX_DURATION = Duration.ofMinutes(15);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
 
   /** Video leaves the transcoder in real time, so this bounds how far a sender may be ahead. */
@@ -63,7 +66,12 @@ final class FanFeed {
   private final OriginReplica replica;
   private final String name;
   private final Clip initialClip;
+  private final FeedHost host;
+  private final RecordingReplicator replicator;
+  private final RecordingTranscoder transcoder;
   private final UploadCamera camera;
+  private volatile @Nullable UploadCamera recoveryCamera;
+  private volatile @Nullable FeedSpool currentSpool;
   private final Thread thread;
   private final FeedInput input;
 
@@ -81,26 +89,35 @@ final class FanFeed {
   private volatile boolean replicaStopping;
   private volatile boolean cancelled;
   private boolean failed;
+  private boolean resumed;
   private final ByteArrayOutputStream openSegment = new ByteArrayOutputStream();
   private int flushSeconds;
 
   /** The feed's earlier recording on this replica, whose video is published first. */
   private @Nullable FanFeed predecessor;
 
-  FanFeed(OriginReplica replica, Clip clip) throws IOException {
+  FanFeed(OriginReplica replica, FeedHost host, RecordingReplicator replicator, Clip clip)
+      throws IOException {
     this.replica = replica;
+    this.host = host;
+    this.replicator = replicator;
     name = clip.name();
     initialClip = clip;
     state = clip.state();
-    long ageUs = replica.getOptions().hooks().clockUs().getAsLong() - 1000 * clip.createdAtMs();
-    startNs = System.nanoTime() - 1000 * Math.max(0, ageUs);
-    camera = UploadCamera.open(Clip.Feed.FORMAT);
-    input = new FeedInput(camera);
+    long nowMs = getNowMs();
+    startNs = System.nanoTime() - 1_000_000 * Math.max(0, nowMs - clip.createdAtMs());
+    long id = StoredRecording.createId(nowMs, replica.getOptions().replicaId());
+    StoredRecording recording = replicator.getStore().openRecording(name, id);
+    transcoder = RecordingTranscoder.startLive(replica, recording);
+    camera = transcoder.getCamera();
+    input = new FeedInput(camera, recording);
     thread = new Thread(this::runFeed, name);
     thread.setDaemon(true);
   }
 
-  void start(@Nullable FanFeed previous) {
+  /** Only a feed that is {@code resuming} has earlier recordings. */
+  void start(@Nullable FanFeed previous, boolean resuming) {
+    resumed = resuming;
     predecessor = previous;
     thread.start();
   }
@@ -117,6 +134,10 @@ final class FanFeed {
     return initialClip.createdAtMs();
   }
 
+  StoredRecording getRecording() {
+    return transcoder.getRecording();
+  }
+
   RecentVideo getRecentVideo() {
     return recentVideo;
   }
@@ -130,11 +151,16 @@ final class FanFeed {
     return abortReason.get();
   }
 
-  /** See {@link FeedInput#appendPiece}. */
+  /** See {@link FeedInput#appendPiece}. An approved feed's accepted piece is durable. */
   FeedInput.Result appendInput(int offset, byte[] piece) throws IOException {
     FeedInput.Result result = input.appendPiece(offset, piece);
     if (result == FeedInput.Result.ACCEPTED) {
       idleSeconds.set(0);
+      if (readState() == Clip.State.PUBLISHED) {
+        replicator.replicateRecording(getRecording(), transcoder.getCheckpoint());
+        // A later host may have collected the copies before they had this piece.
+        return host.isCurrentHost(name) ? result : FeedInput.Result.MISMATCHED;
+      }
     } else if (result == FeedInput.Result.MISMATCHED) {
       idleSeconds.set(IDLE_TIMEOUT_SECONDS - (int) FeedHost.RESUME_TIMEOUT.toSeconds());
     } else if (result == FeedInput.Result.TOO_LARGE) {
@@ -158,6 +184,10 @@ final class FanFeed {
    * @param available whether this replica accepts pieces now
    */
   void abortIfTimedOut(boolean available) {
+    FeedSpool spool = currentSpool;
+    if (spool != null) {
+      spool.setConnected(available);
+    }
     long ageNs = System.nanoTime() - startNs;
     Clip.State currentState = readState();
     if (released || abortReason.get() != null) {
@@ -190,6 +220,10 @@ final class FanFeed {
   void cancelTranscoding() {
     cancelled = true;
     camera.close();
+    UploadCamera recovering = recoveryCamera;
+    if (recovering != null) {
+      recovering.close();
+    }
   }
 
   /** Follows {@link #release} when the replica stops. Unsaved video stays in the spool. */
@@ -220,10 +254,19 @@ final class FanFeed {
       if (previous != null) {
         previous.thread.join();
       }
-      loss = first == null ? "" : publishChunks(first);
+      List<StoredRecording> earlier =
+          resumed && readState() == Clip.State.PUBLISHED ? collectEarlierRecordings() : List.of();
+      if (earlier == null) {
+        loss = UNSAVED_SUFFIX;
+      } else {
+        for (StoredRecording recording : earlier) {
+          loss += recoverRecording(recording);
+        }
+        loss += publishChunks(transcoder, first, new StopFilter(replica, name));
+      }
     } catch (IOException | InterruptedException | RuntimeException e) {
       reportFailure(e);
-      loss = "; its last video was not saved";
+      loss = UNSAVED_SUFFIX;
     }
     abortReason.compareAndSet(null, released ? null : FAILED_REASON);
     input.endInput();
@@ -254,7 +297,7 @@ final class FanFeed {
         return;
       } catch (CommandException e) {
         logger.debug("cannot end feed {} now: {}", name, e.getMessage());
-        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       }
     }
   }
@@ -263,42 +306,101 @@ final class FanFeed {
   private @Nullable CaptureChunk readFirstApprovedChunk() {
     boolean segmentStart = true;
     CaptureChunk chunk;
-    while ((chunk = readChunk()) != null
+    while ((chunk = readChunk(transcoder)) != null
         && !(segmentStart && readState() == Clip.State.PUBLISHED)) {
+      transcoder.skipSegment();
       segmentStart = chunk.isEndOfSegment();
     }
     return chunk;
   }
 
-  /** Returns what was lost as a suffix of the end reason, or "". */
-  private String publishChunks(CaptureChunk first) throws IOException {
-    try (FeedSpool spool =
-        new FeedSpool(replica, FeedSpool.createDirectory(replica.getOptions(), name))) {
-      StopFilter stops = new StopFilter(replica, name);
-      CaptureChunk chunk = first;
-      while (chunk != null) {
-        CaptureChunk admitted = stops.filterChunk(chunk);
-        if (admitted != null) {
-          spool.addChunk(admitted, chunk.getDurationMs() == 0 && !released);
+  /** Waits through any outage. Returns null if the feed has moved or ended, or is cancelled. */
+  private @Nullable List<StoredRecording> collectEarlierRecordings() {
+    for (; !cancelled; LockSupport.parkNanos(RETRY_INTERVAL.toNanos())) {
+      try {
+        if (!host.isCurrentHost(name)) {
+          return null;
         }
-        chunk = chunk.isEndOfSegment() && readState() != Clip.State.PUBLISHED ? null : readChunk();
+        if (!host.isRecovering(name)) {
+          replicator.collectRecordings(name);
+          List<StoredRecording> earlier = host.listAbandonedRecordings(name);
+          // Otherwise the list may have the recording that a later host is transcoding.
+          return host.isCurrentHost(name) ? earlier : null;
+        }
+      } catch (CommandException e) {
+        logger.debug("cannot collect the recordings of feed {} now: {}", name, e.getMessage());
       }
-      String loss = cancelled ? "; video that was sent far ahead of real time was not saved" : "";
-      spool.awaitSaved(() -> replicaStopping);
-      long unsavedMs = spool.getUnsavedMs() + stops.getWithheldMs();
-      return unsavedMs > 0
-          ? loss + "; " + unsavedMs / 1000.0 + " s of its video were not saved"
-          : loss;
+    }
+    return null;
+  }
+
+  /** Returns what was lost as a suffix of the end reason, or "". */
+  private String recoverRecording(StoredRecording recording) throws IOException {
+    StoredRecording.Checkpoint checkpoint = recording.getCheckpoint();
+    if (checkpoint == null) {
+      replicator.deleteLocally(recording);
+      return "";
+    }
+    RecordingTranscoder source = RecordingTranscoder.startRecovery(replica, recording, checkpoint);
+    try (UploadCamera recovering = source.getCamera()) {
+      recoveryCamera = recovering;
+      StopFilter stops = new StopFilter(replica, name);
+      stops.setInitialAge(getNowMs() - recording.getStartedAtMs() - source.getPositionMs());
+      return publishChunks(source, cancelled ? null : readChunk(source), stops);
     }
   }
 
-  /** Also updates the preview. Returns null once the transcoder has ended or failed. */
-  private @Nullable CaptureChunk readChunk() {
+  /** Returns what was lost as a suffix of the end reason, or "". */
+  private String publishChunks(
+      RecordingTranscoder source, @Nullable CaptureChunk first, StopFilter stops)
+      throws IOException {
+    boolean drained = true;
+    long unsavedMs = 0;
+    if (first != null) {
+      try (FeedSpool spool =
+          new FeedSpool(replica, FeedSpool.createDirectory(replica.getOptions(), name))) {
+        currentSpool = spool;
+        boolean lastRecording = source.equals(transcoder);
+        CaptureChunk chunk = first;
+        while (chunk != null) {
+          CaptureChunk admitted = stops.filterChunk(chunk);
+          if (admitted != null) {
+            boolean endOfFeed = lastRecording && chunk.getDurationMs() == 0 && !released;
+            spool.addChunk(admitted, source.getSegmentToken(), endOfFeed);
+          }
+          chunk =
+              chunk.isEndOfSegment() && readState() != Clip.State.PUBLISHED
+                  ? null
+                  : readChunk(source);
+        }
+        drained = spool.awaitSaved(() -> replicaStopping);
+        unsavedMs = spool.getUnsavedMs() + stops.getWithheldMs();
+      }
+    }
+    boolean cutShort = cancelled || source.hasFailed();
+    if (drained && !cutShort) {
+      replicator.deleteEverywhere(source.getRecording());
+    }
+    String loss =
+        cancelled && state == Clip.State.PUBLISHED
+            ? "; video that was sent far ahead of real time was not saved"
+            : cutShort && source.getPositionMs() > 0 ? UNSAVED_SUFFIX : "";
+    return unsavedMs > 0
+        ? loss + "; " + unsavedMs / 1000.0 + " s of its video were not saved"
+        : loss;
+  }
+
+  private long getNowMs() {
+    return replica.getOptions().hooks().clockUs().getAsLong() / 1000;
+  }
+
+  /** Also updates the preview. Returns null once {@code source} has ended or failed. */
+  private @Nullable CaptureChunk readChunk(RecordingTranscoder source) {
     CaptureChunk capture;
     try {
-      capture = camera.readChunk();
+      capture = source.readChunk();
     } catch (IOException e) {
-      if (!input.isEmpty()) {
+      if (source.equals(transcoder) && !input.isEmpty()) {
         reportFailure(e);
       }
       return null;

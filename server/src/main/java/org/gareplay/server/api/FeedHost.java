@@ -29,8 +29,7 @@ final class FeedHost implements AutoCloseable {
   /** How long a fan has to resume a feed whose transcoder was lost. */
   static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
 
-  static final String LOST_REASON =
-      "the connection to the venue's server was lost; the last video may not have been saved";
+  private static final String LOST_REASON = "the connection to the venue's server was lost";
 
   private static final Logger logger = LoggerFactory.getLogger(FeedHost.class);
   private static final int MAX_FEED_COUNT = 4;
@@ -39,6 +38,7 @@ final class FeedHost implements AutoCloseable {
   private static final int MAX_TRANSCODER_COUNT = 3;
 
   private final OriginReplica replica;
+  private final RecordingReplicator replicator;
   private final int replicaId;
 
   /** The latest recording of each feed. */
@@ -57,7 +57,8 @@ final class FeedHost implements AutoCloseable {
   private Map<Clip, Integer> orphanSecondsByClip = Map.of();
 
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their own failures.
-  FeedHost(OriginReplica replica) throws IOException {
+  FeedHost(OriginReplica replica, RecordingReplicator replicator) throws IOException {
+    this.replicator = replicator;
     this.replica = replica;
     replicaId = replica.getOptions().replicaId();
     recoveredSpools = new CopyOnWriteArrayList<>(FeedSpool.listDirectories(replica.getOptions()));
@@ -73,6 +74,28 @@ final class FeedHost implements AutoCloseable {
   void startFeed(Context context, Clip clip, Command command, RateLimiter limiter)
       throws IOException {
     FanFeed feed = admitFeed(context, clip, limiter);
+    becomeHost(feed, command);
+    activateFeed(feed, command instanceof Command.MoveFeed);
+  }
+
+  /**
+   * Ends a feed that has lost its transcoder. An approved one ends once this replica has saved its
+   * remaining video, by the returned transcoder.
+   */
+  @Nullable FanFeed endOrphan(Clip clip, String reason) throws IOException {
+    if (clip.state() == Clip.State.PENDING) {
+      replica.executeCommand(
+          new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), reason)));
+      return null;
+    }
+    FanFeed feed = addRecording(clip);
+    becomeHost(feed, new Command.MoveFeed(clip.name(), replicaId));
+    feed.abort(reason);
+    activateFeed(feed, /* resuming= */ true);
+    return feed;
+  }
+
+  private void becomeHost(FanFeed feed, Command command) {
     try {
       replica.executeCommand(command);
     } catch (RuntimeException e) {
@@ -80,7 +103,6 @@ final class FeedHost implements AutoCloseable {
       feed.cancelTranscoding();
       throw e;
     }
-    activateFeed(feed);
   }
 
   private synchronized FanFeed admitFeed(Context context, Clip clip, RateLimiter limiter)
@@ -97,17 +119,21 @@ final class FeedHost implements AutoCloseable {
           "this replica already hosts its limit of " + MAX_FEED_COUNT + " live feeds");
     }
     limiter.acquireToken(context);
-    FanFeed feed = new FanFeed(replica, clip);
+    return addRecording(clip);
+  }
+
+  private synchronized FanFeed addRecording(Clip clip) throws IOException {
+    FanFeed feed = new FanFeed(replica, this, replicator, clip);
     recordings.add(feed);
     return feed;
   }
 
-  private synchronized void activateFeed(FanFeed feed) {
+  private synchronized void activateFeed(FanFeed feed, boolean resuming) {
     FanFeed previous = feeds.put(feed.getName(), feed);
     if (previous != null) {
       previous.release();
     }
-    feed.start(previous);
+    feed.start(previous, resuming);
     List<FanFeed> ofTicket =
         recordings.stream()
             .filter(other -> other.getPhoneId() == feed.getPhoneId() && other.isRunning())
@@ -129,6 +155,28 @@ final class FeedHost implements AutoCloseable {
         .forEach(FanFeed::cancelTranscoding);
   }
 
+  /** Blocks until this replica is current. Returns false if the feed has moved or ended. */
+  boolean isCurrentHost(String name) {
+    replica.awaitCurrent();
+    Clip clip = replica.queryMatch(match -> match.getCatalogue().getClip(name));
+    return isHostedHere(name, List.of(clip)) && clip.isOpen();
+  }
+
+  /** Returns the feed's stored recordings that no transcoder of this replica has, oldest first. */
+  List<StoredRecording> listAbandonedRecordings(String name) {
+    return listAbandonedRecordings().stream()
+        .filter(recording -> recording.getFeedName().equals(name))
+        .toList();
+  }
+
+  private synchronized List<StoredRecording> listAbandonedRecordings() {
+    List<StoredRecording> transcoded =
+        recordings.stream().filter(feed -> !feed.isFinished()).map(FanFeed::getRecording).toList();
+    return replicator.getStore().listRecordings().stream()
+        .filter(recording -> !transcoded.contains(recording))
+        .toList();
+  }
+
   /** Returns whether video of the feed from before this replica's start is still unsaved. */
   boolean isRecovering(String name) {
     return recoveredSpools.stream().map(FeedSpool::getFeedName).anyMatch(name::equals);
@@ -141,7 +189,7 @@ final class FeedHost implements AutoCloseable {
         replica.awaitCurrent();
         if (isHostedHere(name, listOpenClips())) {
           try (FeedSpool spool = new FeedSpool(replica, directory)) {
-            spool.awaitSaved(() -> watchdog.isShutdown() || findFeed(name) != null);
+            spool.awaitSaved(watchdog::isShutdown);
           }
         } else {
           Directories.deleteRecursively(directory);
@@ -169,7 +217,8 @@ final class FeedHost implements AutoCloseable {
     try {
       feeds.values().removeIf(FanFeed::isFinished);
       recordings.removeIf(FanFeed::isFinished);
-      if (recordings.isEmpty() && listOpenClips().isEmpty()) {
+      List<StoredRecording> abandoned = listAbandonedRecordings();
+      if (recordings.isEmpty() && abandoned.isEmpty() && listOpenClips().isEmpty()) {
         return;
       }
       // A feed that has started by now is in the list below, with its current host.
@@ -181,7 +230,13 @@ final class FeedHost implements AutoCloseable {
           .filter(feed -> !isHostedHere(feed.getName(), openClips))
           .forEach(FanFeed::release);
       endOrphans(available ? openClips : List.of());
-    } catch (RuntimeException e) {
+      for (StoredRecording recording : abandoned) {
+        if (available
+            && openClips.stream().noneMatch(clip -> clip.name().equals(recording.getFeedName()))) {
+          replicator.deleteLocally(recording);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
       logger.debug("cannot check the feeds now", e);
     }
   }
@@ -224,10 +279,19 @@ final class FeedHost implements AutoCloseable {
     orphans.forEach(
         (clip, seconds) -> {
           if (seconds > RESUME_TIMEOUT.toSeconds()) {
-            replica.executeCommand(
-                new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), LOST_REASON)));
+            endExpiredOrphan(clip);
           }
         });
+  }
+
+  private void endExpiredOrphan(Clip clip) {
+    try {
+      endOrphan(clip, LOST_REASON);
+    } catch (IOException noTranscoder) {
+      String reason = LOST_REASON + FanFeed.UNSAVED_SUFFIX;
+      replica.executeCommand(
+          new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), reason)));
+    }
   }
 
   /** Leaves the feeds open, so that their fans can resume them on another replica. */

@@ -6,7 +6,10 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 import org.gareplay.server.ingest.UploadCamera;
 
-/** Writes the pieces of one recording to its transcoder, each once and in order. Thread-safe. */
+/**
+ * Writes the pieces of one recording to its file and its transcoder, each once and in order.
+ * Thread-safe.
+ */
 final class FeedInput {
   static final long MAX_BYTES = 1L << 30;
 
@@ -28,12 +31,14 @@ final class FeedInput {
   private record Piece(long offset, int byteCount, long checksum) {}
 
   private final UploadCamera camera;
+  private final StoredRecording recording;
   private final Set<Piece> writtenPieces = new LinkedHashSet<>();
   private long writtenBytes;
   private boolean writing;
   private boolean ended;
 
-  FeedInput(UploadCamera camera) {
+  FeedInput(UploadCamera camera, StoredRecording recording) {
+    this.recording = recording;
     this.camera = camera;
   }
 
@@ -60,6 +65,7 @@ final class FeedInput {
       writing = true;
     }
     try {
+      recording.writeBytes(piece.offset(), bytes);
       camera.writeInput(bytes);
       rememberPiece(piece);
       return Result.ACCEPTED;

@@ -38,6 +38,7 @@ final class FeedRoutes implements AutoCloseable {
   private final OriginReplica replica;
   private final OriginOptions options;
   private final FeedHost host;
+  private final RecordingReplicator replicator;
   private final PeerForwarder forwarder;
   private final PieceReader pieces = new PieceReader(Runtime.getRuntime().maxMemory());
   private final RateLimiter startLimiter = new RateLimiter("live feeds", 3, Duration.ofMinutes(5));
@@ -47,8 +48,9 @@ final class FeedRoutes implements AutoCloseable {
   FeedRoutes(OriginReplica replica) throws IOException {
     this.replica = replica;
     options = replica.getOptions();
-    host = new FeedHost(replica);
     forwarder = new PeerForwarder(replica, List.of("Content-Type", AGE_HEADER));
+    replicator = new RecordingReplicator(replica, forwarder);
+    host = new FeedHost(replica, replicator);
   }
 
   void addRoutes(ApiRouter router) {
@@ -56,6 +58,7 @@ final class FeedRoutes implements AutoCloseable {
     router.addFanRoute("POST feeds/{name}/resume", this::resumeFeed);
     router.addTransferRoute("POST feeds/{name}/data", this::receivePiece);
     router.addFanRoute("DELETE feeds/{name}", routeToHost(this::endFeed));
+    replicator.addRoutes(router);
   }
 
   private void startFeed(Context context) throws IOException {
@@ -122,21 +125,17 @@ final class FeedRoutes implements AutoCloseable {
     }
   }
 
-  /** Succeeds only once the feed has ended with all of its recording saved. */
-  private void endFeed(Context context) throws InterruptedException {
+  /** Succeeds only once the feed has ended with all of its video saved. */
+  private void endFeed(Context context) throws IOException, InterruptedException {
     Clip clip = getOwnClip(context);
     String name = clip.name();
-    int hostId = clip.feed().hostId();
-    FanFeed feed = hostId == options.replicaId() ? host.findFeed(name) : null;
+    FanFeed feed = clip.feed().hostId() == options.replicaId() ? host.findFeed(name) : null;
+    if (feed == null) {
+      feed = host.endOrphan(clip, FanFeed.STOPPED_REASON);
+    }
     if (feed != null) {
       feed.abort(FanFeed.STOPPED_REASON);
       feed.awaitFinished(END_TIMEOUT);
-    } else if (clip.state() == Clip.State.PENDING) {
-      replica.executeCommand(
-          new Command.EndFeed(name, new Clip.Feed(hostId, FanFeed.STOPPED_REASON)));
-    } else if (hostId == options.replicaId() && !host.isRecovering(name)) {
-      replica.executeCommand(
-          new Command.EndFeed(name, new Clip.Feed(hostId, FeedHost.LOST_REASON)));
     }
     Clip result = replica.queryMatch(match -> match.getCatalogue().getClip(name));
     if (!result.feed().endReason().equals(FanFeed.STOPPED_REASON)) {
@@ -144,7 +143,7 @@ final class FeedRoutes implements AutoCloseable {
       throw new CommandException(
           CommandResult.Status.UNAVAILABLE,
           "replica %d has not saved the last video of feed \"%s\" yet; repeat the request"
-              .formatted(hostId, name));
+              .formatted(result.feed().hostId(), name));
     }
     ClipRoutes.sendClip(replica, context, name);
   }
@@ -157,7 +156,7 @@ final class FeedRoutes implements AutoCloseable {
     return checkOpenFeed(clip);
   }
 
-  private static Clip checkOpenFeed(Clip clip) {
+  static Clip checkOpenFeed(Clip clip) {
     if (clip.kind() != Clip.Kind.FAN_FEED) {
       throw new NotFoundResponse("clip \"" + clip.name() + "\" is not a live feed");
     }
@@ -185,8 +184,7 @@ final class FeedRoutes implements AutoCloseable {
   /** A transcoder also disappears when its feed ends, which may be since the request began. */
   private HttpResponseException createLossError(String name) {
     checkOpenFeed(replica.queryMatch(match -> match.getCatalogue().getClip(name)));
-    return createResumeError(
-        "the transcoder of feed \"" + name + "\" was lost with its unsaved video");
+    return createResumeError("the transcoder of feed \"" + name + "\" was lost");
   }
 
   private static HttpResponseException createResumeError(String cause) {
@@ -234,5 +232,6 @@ final class FeedRoutes implements AutoCloseable {
   @Override
   public void close() {
     host.close();
+    replicator.close();
   }
 }

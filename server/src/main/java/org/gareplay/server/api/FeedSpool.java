@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Publishes an approved feed's video through a directory that survives a restart of the replica.
- * One thread uses it.
+ * One thread uses it, apart from {@link #setConnected}.
  */
 final class FeedSpool implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(FeedSpool.class);
@@ -75,9 +76,17 @@ final class FeedSpool implements AutoCloseable {
     return options.dataDirectory().resolve("gareplay-feeds");
   }
 
-  void addChunk(CaptureChunk chunk, boolean endOfFeed) {
+  void addChunk(CaptureChunk chunk, long segmentToken, boolean endOfFeed) {
+    publisher.setSegmentToken(segmentToken);
     addedMs += chunk.getDurationMs();
     publisher.addChunk(chunk, endOfFeed);
+  }
+
+  /**
+   * A replica that is not current cannot notice a new host, and must not keep the stream from it.
+   */
+  void setConnected(boolean connected) {
+    publisher.setUnreachableReplicas(connected ? Set.of() : Set.of(0, 1, 2));
   }
 
   /** Returns the duration of the added chunks that the origin has not acknowledged. */
@@ -88,13 +97,15 @@ final class FeedSpool implements AutoCloseable {
   /**
    * Waits through any outage until the spool is empty or the feed can no longer take its video. If
    * {@code stopping} becomes true first, the directory stays for the next start.
+   *
+   * @return whether the spool is empty
    */
-  void awaitSaved(BooleanSupplier stopping) {
+  boolean awaitSaved(BooleanSupplier stopping) {
     int stalledPollCount = 0;
     long previousSavedMs = savedMs.get();
     while (!publisher.awaitDrained(POLL_INTERVAL)) {
       if (stopping.getAsBoolean()) {
-        return;
+        return false;
       }
       int hostId = findHostId();
       long currentSavedMs = savedMs.get();
@@ -106,11 +117,13 @@ final class FeedSpool implements AutoCloseable {
         logger
             .atWarn()
             .addKeyValue("feed", name)
-            .log("discarding the unsaved video of a feed that has ended or moved");
-        break;
+            .log("discarding the spool of a feed that has ended or moved");
+        obsolete = true;
+        return false;
       }
     }
     obsolete = true;
+    return true;
   }
 
   /** Returns -1 if the feed is closed, and this replica's id while it cannot tell. */

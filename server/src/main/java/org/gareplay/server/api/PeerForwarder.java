@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.net.URI;
@@ -8,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -15,18 +17,22 @@ import java.util.concurrent.TimeoutException;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.Role;
 import org.jspecify.annotations.Nullable;
 
-/** Passes an API request to another replica, and its response back. */
+/** Sends API requests to other replicas. */
 final class PeerForwarder {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final long REACHABILITY_POLL_MS = 200;
 
   private final OriginReplica replica;
   private final List<String> responseHeaders;
+  private final String adminToken;
   private @Nullable HttpClient httpClient;
 
-  PeerForwarder(OriginReplica replica, List<String> responseHeaders) {
+  PeerForwarder(OriginReplica replica, List<String> responseHeaders) throws IOException {
+    adminToken = replica.getOptions().keys().readToken(Role.ADMIN);
     this.replica = replica;
     this.responseHeaders = responseHeaders;
   }
@@ -39,19 +45,38 @@ final class PeerForwarder {
   void forwardRequest(Context context, int peerId, byte[] body)
       throws IOException, InterruptedException {
     String query = context.queryString() == null ? "" : "?" + context.queryString();
+    String authorization = Objects.requireNonNull(context.header("Authorization"));
+    copyResponse(
+        sendRequest(peerId, context.method().name(), context.path() + query, authorization, body),
+        context);
+  }
+
+  /** Returns the JSON of a successful request for {@code path} below {@code /api/v1/}. */
+  JsonNode requestAsOperator(int peerId, String method, String path, byte[] body)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        sendRequest(peerId, method, "/api/v1/" + path, "Bearer " + adminToken, body);
+    if (response.statusCode() != 200) {
+      throw new IOException("replica " + peerId + " answered with " + response.statusCode());
+    }
+    return Json.MAPPER.readTree(response.body());
+  }
+
+  private HttpResponse<byte[]> sendRequest(
+      int peerId, String method, String path, String authorization, byte[] body)
+      throws IOException, InterruptedException {
     URI peer = replica.getOptions().venue().origins().get(peerId).getHttpAddress().toHttpUri();
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(peer + context.path() + query))
+        HttpRequest.newBuilder(URI.create(peer + path))
             .timeout(TIMEOUT)
-            .header("Authorization", context.header("Authorization"))
-            .method(context.method().name(), HttpRequest.BodyPublishers.ofByteArray(body))
+            .header("Authorization", authorization)
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     CompletableFuture<HttpResponse<byte[]>> pending =
         getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     do {
       try {
-        copyResponse(pending.get(REACHABILITY_POLL_MS, TimeUnit.MILLISECONDS), context);
-        return;
+        return pending.get(REACHABILITY_POLL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException | ExecutionException ignored) {
         // The condition tells the two apart.
       }

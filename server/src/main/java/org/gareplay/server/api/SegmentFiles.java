@@ -27,18 +27,18 @@ final class SegmentFiles extends AbstractList<CaptureChunk> {
     this.directory = directory;
   }
 
-  static void checkFreeSpace(FileStore fileStore) throws IOException {
+  static void checkFreeSpace(FileStore fileStore, String subject) throws IOException {
     if (fileStore.getUsableSpace() < MIN_FREE_BYTES) {
       throw new CommandException(
           CommandResult.Status.DISK_FULL,
-          "disk full: an upload needs " + (MIN_FREE_BYTES >> 20) + " MiB to stay free");
+          "disk full: " + subject + " needs " + (MIN_FREE_BYTES >> 20) + " MiB to stay free");
     }
   }
 
   @Override
   public boolean add(CaptureChunk segment) {
     try {
-      checkFreeSpace(Files.getFileStore(directory));
+      checkFreeSpace(Files.getFileStore(directory), "an upload");
       Files.write(
           getFile(segmentCount), OriginMessage.writeChunk(new WireWriter(), segment).toByteArray());
     } catch (IOException e) {

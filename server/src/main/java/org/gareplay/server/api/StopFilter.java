@@ -28,6 +28,11 @@ final class StopFilter {
     this.name = name;
   }
 
+  /** Declares that the first chunk may have been filmed {@code ageMs} ago. */
+  void setInitialAge(long ageMs) {
+    recordingStartMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) - ageMs - MIN_DELAY_MS;
+  }
+
   /** Returns {@code chunk}, an empty chunk that ends its segment early, or null. */
   @Nullable CaptureChunk filterChunk(CaptureChunk chunk) {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());

@@ -203,7 +203,7 @@ final class UploadRoutes {
           throw new RequestTimeoutResponse(
               "the upload took longer than " + RECEIVE_TIMEOUT.toMinutes() + " minutes");
         }
-        SegmentFiles.checkFreeSpace(fileStore);
+        SegmentFiles.checkFreeSpace(fileStore, "an upload");
         output.write(buffer, 0, length);
       }
     } catch (IOException e) {

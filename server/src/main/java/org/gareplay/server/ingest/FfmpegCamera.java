@@ -216,7 +216,7 @@ public final class FfmpegCamera implements Camera {
   }
 
   private Pipeline startPipeline(Input connection) throws IOException {
-    Pipeline started = new Pipeline(connection, format, repeatFilter, () -> false);
+    Pipeline started = new Pipeline(connection, format, repeatFilter, () -> false, null);
     muted = connection.audioStream() == null && input.audioStream() != null;
     if (listener != null) {
       listener.setOutput(started.getDecoder().getStandardInput());

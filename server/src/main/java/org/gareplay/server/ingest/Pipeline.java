@@ -31,6 +31,9 @@ final class Pipeline implements AutoCloseable {
   /** The same for a source without timestamps, whose frame rate may fall at any time. */
   private static final long MIN_UNTIMED_WAIT_US = 20_000;
 
+  /** A quarter of a frame, because the previous picture may be three quarters late. */
+  private static final long MAX_START_ERROR_US = 8000;
+
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record HeldPicture(DecoderLog.Picture event, byte[] bytes) {}
 
@@ -40,6 +43,8 @@ final class Pipeline implements AutoCloseable {
   private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
   private final BooleanSupplier audioAnnounced;
+  private final @Nullable StartPoint start;
+  private @Nullable Long startUs;
   private final RewindFilter rewindFilter;
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private @Nullable OverloadGuard overloadGuard;
@@ -56,7 +61,7 @@ final class Pipeline implements AutoCloseable {
   private @Nullable CaptureChunk nextChunk;
 
   Pipeline(Input input, VideoFormat format) throws IOException {
-    this(input, format, new RepeatFilter(), () -> false);
+    this(input, format, new RepeatFilter(), () -> false, null);
   }
 
   /**
@@ -64,13 +69,19 @@ final class Pipeline implements AutoCloseable {
    *
    * @param repeatFilter holds the pictures of the input's earlier connections
    * @param audioAnnounced whether the MP4 fragment that is arriving is known to have audio
+   * @param start null for the first picture
    */
   Pipeline(
-      Input input, VideoFormat format, RepeatFilter repeatFilter, BooleanSupplier audioAnnounced)
+      Input input,
+      VideoFormat format,
+      RepeatFilter repeatFilter,
+      BooleanSupplier audioAnnounced,
+      @Nullable StartPoint start)
       throws IOException {
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
     this.input = input;
+    this.start = start;
     this.format = format;
     synchroniser = new Synchroniser(input.live());
     rewindFilter = new RewindFilter(input.name());
@@ -83,6 +94,11 @@ final class Pipeline implements AutoCloseable {
 
   Decoder getDecoder() {
     return decoder;
+  }
+
+  /** Converts a time of the output, once it has a chunk. */
+  long getSourceTimestampUs(long outputUs) {
+    return synchroniser.getSourceTimestampUs(outputUs);
   }
 
   /**
@@ -131,7 +147,7 @@ final class Pipeline implements AutoCloseable {
         synchroniser.finishOutput(decoder.getIndexedEndUs());
       }
       failure.complete(
-          ladder.isDone()
+          ladder.isDone() || start != null
               ? null
               : new InvalidVideoException(input.name() + " has no decodable video frame"));
     } catch (IOException e) {
@@ -165,6 +181,9 @@ final class Pipeline implements AutoCloseable {
         continue;
       }
       if (frame.event() instanceof DecoderLog.Picture picture) {
+        if (precedesStart(picture.timestampUs())) {
+          continue;
+        }
         if (isUntimed()) {
           addUntimedPicture(picture.colours(), frame.bytes());
         } else if (!decoder.getSource().isSegmented()
@@ -175,6 +194,16 @@ final class Pipeline implements AutoCloseable {
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
       }
     }
+  }
+
+  private boolean precedesStart(long pictureUs) {
+    if (start == null || ladder.isDone() || !pictures.isEmpty()) {
+      return false;
+    }
+    if (startUs == null) {
+      startUs = start.resolveTimestampUs(pictureUs);
+    }
+    return pictureUs < startUs - MAX_START_ERROR_US;
   }
 
   private boolean hasAudio() {
@@ -262,6 +291,9 @@ final class Pipeline implements AutoCloseable {
           new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
+      if (startUs != null) {
+        synchroniser.setStart(startUs);
+      }
     }
     for (HeldPicture picture = pictures.poll(); picture != null; picture = pictures.poll()) {
       synchroniser.addPicture(picture.event().timestampUs(), picture.bytes());

@@ -51,7 +51,7 @@ final class Synchroniser {
 
   private final boolean live;
   private final AudioAligner audio;
-  private @Nullable Output output;
+  private volatile @Nullable Output output;
   private byte @Nullable [] previousPicture;
   private boolean skipping;
   private long maxStillUs;
@@ -89,6 +89,16 @@ final class Synchroniser {
   /** Must precede the first picture; audio may come earlier. */
   void startOutput(int framesPerSecond, PictureSink pictures, OutputStream audioOutput) {
     output = new Output(new VideoTimeline(framesPerSecond), pictures, audioOutput);
+  }
+
+  /** Makes the output start at {@code timestampUs}. Must directly follow {@link #startOutput}. */
+  void setStart(long timestampUs) {
+    Objects.requireNonNull(output).timeline().startSpan(timestampUs);
+  }
+
+  /** See {@link VideoTimeline#getSourceTimestampUs}. */
+  long getSourceTimestampUs(long outputUs) {
+    return Objects.requireNonNull(output).timeline().getSourceTimestampUs(outputUs);
   }
 
   void addAudio(long timestampUs, byte[] samples) throws IOException {

@@ -2,6 +2,7 @@ package org.gareplay.server.ingest;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,27 +24,51 @@ public final class UploadCamera implements Camera {
   /** Keeps the scanner near the position that ffmpeg has reached. */
   private static final int WRITE_BYTES = 1 << 16;
 
+  /** Sound may be stored before the picture to which ffmpeg seeks. */
+  private static final long SEEK_MARGIN_US = 3_000_000;
+
   private final StreamFormat format;
   private final Pipeline pipeline;
   private final OutputStream inputStream;
   private final Pacer pacer = new Pacer();
   private final FragmentScanner fragments = new FragmentScanner();
 
-  private UploadCamera(Input input, StreamFormat format) throws IOException {
+  private UploadCamera(
+      String url, List<String> seekOptions, StreamFormat format, @Nullable StartPoint start)
+      throws IOException {
     this.format = format;
+    List<String> options = UploadNormaliser.restrictInput(UploadNormaliser.MAX_PIXEL_COUNT);
     pipeline =
         new Pipeline(
-            input,
+            Input.ofStream(INPUT_NAME, false, options, url)
+                .withOptions(Input.LOW_DELAY_OPTIONS)
+                .withOptions(seekOptions),
             new VideoFormat(960, 540, format),
             new RepeatFilter(),
-            fragments::hasMultipleTracks);
+            fragments::hasMultipleTracks,
+            start);
     inputStream = pipeline.getDecoder().getStandardInput();
   }
 
   public static UploadCamera open(StreamFormat format) throws IOException {
-    List<String> options = UploadNormaliser.restrictInput(UploadNormaliser.MAX_PIXEL_COUNT);
-    Input input = Input.ofStream(INPUT_NAME, false, options, "pipe:0");
-    return new UploadCamera(input.withOptions(Input.LOW_DELAY_OPTIONS), format);
+    return new UploadCamera("pipe:0", List.of(), format, null);
+  }
+
+  /** Continues another camera's output from a file with the pieces that it received. */
+  public static UploadCamera openFile(StreamFormat format, Path file, StartPoint start)
+      throws IOException {
+    List<String> seekOptions =
+        start.timestampUs() < SEEK_MARGIN_US
+            ? List.of()
+            : FfmpegProcess.formatArguments(
+                "-noaccurate_seek -seek_timestamp 1 -ss %dus",
+                start.timestampUs() - SEEK_MARGIN_US);
+    return new UploadCamera("file:" + file.toAbsolutePath(), seekOptions, format, start);
+  }
+
+  /** Returns the input's timestamp at a recent or future time of the output. */
+  public long getSourceTimestampUs(long outputUs) {
+    return pipeline.getSourceTimestampUs(outputUs);
   }
 
   /** Appends to the input. Blocks while the input is far ahead of {@link #readChunk}. */

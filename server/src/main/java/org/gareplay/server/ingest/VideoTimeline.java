@@ -1,8 +1,8 @@
 package org.gareplay.server.ingest;
 
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Maps a source's video timestamps, which may restart or jump, to frames at a constant rate from
@@ -28,7 +28,7 @@ final class VideoTimeline {
   record Placement(int repeatCount, boolean included) {}
 
   private final int framesPerSecond;
-  private final Deque<Span> spans = new ArrayDeque<>();
+  private final Deque<Span> spans = new ConcurrentLinkedDeque<>();
   private long frameCount;
   private long latestTimestampUs;
   private long intervalUs;
@@ -91,6 +91,15 @@ final class VideoTimeline {
   /** Returns the recent spans, latest first. */
   Iterator<Span> iterateSpansBackwards() {
     return spans.descendingIterator();
+  }
+
+  /** Converts a recent or future output time. Any thread may call this after the first picture. */
+  long getSourceTimestampUs(long outputUs) {
+    Span match = spans.getFirst();
+    for (Span span : spans) {
+      match = span.startUs() <= outputUs ? span : match;
+    }
+    return outputUs - match.offsetUs();
   }
 
   long getOffsetUs() {

@@ -248,6 +248,18 @@ public final class MatchState {
     return index.getStartMs(index.getCount());
   }
 
+  /** Returns the duration of the stream's segment that was saved under {@code token}, or 0. */
+  public long findSavedDurationMs(String stream, long token) {
+    for (int streamId : listStreamIds(stream)) {
+      SegmentIndex index = getIndex(streamId);
+      int savedIndex = index.findToken(token);
+      if (savedIndex >= 0) {
+        return index.getStartMs(savedIndex + 1) - index.getStartMs(savedIndex);
+      }
+    }
+    return 0;
+  }
+
   /** Returns up to {@code limit} saved segments whose numbers are at least {@code firstNumber}. */
   public List<SegmentId> listSegments(int streamId, int firstNumber, int limit) {
     return listSegments(new SegmentId(streamId, firstNumber), limit);

@@ -36,7 +36,7 @@ public final class Names {
   }
 
   /** Cuts a valid clip title to the length of a stream's, between two code points. */
-  static String shortenToStreamTitle(String title) {
+  public static String shortenToStreamTitle(String title) {
     String shortened = title;
     while (countBytes(shortened) > Directory.MAX_TITLE_BYTES) {
       shortened = shortened.substring(0, shortened.offsetByCodePoints(shortened.length(), -1));

@@ -55,6 +55,7 @@ public final class Publisher {
   private boolean onBackup;
   private String lastRefusalReason = "";
   private OriginMessage.Title title = OriginMessage.Title.NONE;
+  private long segmentToken;
   private boolean drainOnly;
   private boolean diskFull;
   private boolean standby;
@@ -83,6 +84,14 @@ public final class Publisher {
   /** Sets the title that fans see; "" keeps the stream's. Must precede {@link #onTimer}. */
   public void setTitle(String text) {
     title = new OriginMessage.Title(Names.checkStreamTitle(text), /* replacing= */ true);
+  }
+
+  /**
+   * Replaces the random token of the next segment, so that the origin saves it once if several
+   * publishers have it. Must precede each segment, with a {@code token} other than 0.
+   */
+  public void setSegmentToken(long token) {
+    segmentToken = token;
   }
 
   /** Tells the operator whether a backup input replaces the camera. */
@@ -126,7 +135,7 @@ public final class Publisher {
           new Spool.CaptureTime(capturedAtMs, capturedAtUs),
           endOfFeed,
           format,
-          ensureStarted(nowUs).nextLong() | 1);
+          segmentToken != 0 ? segmentToken : ensureStarted(nowUs).nextLong() | 1);
     } else if (!alreadyReported) {
       spool.interruptCapture();
       host.onRefused("the spool's disk is full", true);
@@ -162,7 +171,8 @@ public final class Publisher {
         restartSending(reply.nextSequence() < 0 ? -1 : replicaId, reply.nextSequence());
       }
     } else if (message instanceof OriginMessage.Acknowledgement acknowledgement
-        && isOldestSegment(acknowledgement.segmentToken())) {
+        && isOldestSegment(acknowledgement.segmentToken())
+        && spool.isOldestComplete()) {
       lastRefusalReason = "";
       removeOldestSegment(nowUs);
       host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());

@@ -169,6 +169,11 @@ public final class PublisherClient implements AutoCloseable {
     checkFailure();
   }
 
+  /** See {@link Publisher#setSegmentToken}. */
+  public void setSegmentToken(long token) {
+    runner.submitEvent(nowUs -> publisher.setSegmentToken(token));
+  }
+
   /** See {@link Publisher#setOnBackup}. */
   public void setOnBackup(boolean onBackup) {
     runner.submitEvent(nowUs -> publisher.setOnBackup(onBackup));
@@ -197,7 +202,7 @@ public final class PublisherClient implements AutoCloseable {
     return new TreeMap<>(discardCountsByReason);
   }
 
-  /** Drops all messages to and from these replicas, as a network fault would. For emulators. */
+  /** Drops all messages to and from these replicas, as a network fault would. */
   public void setUnreachableReplicas(Set<Integer> replicaIds) {
     unreachableReplicas = replicaIds;
   }

@@ -304,6 +304,37 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/copy:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: id, in: query, required: true, schema: {type: integer}}
+    post:
+      operationId: storeFeedCopy
+      summary: Only between replicas. Store up to 1 MiB of a recording, and the position up to which it is saved.
+      parameters:
+        - {name: offset, in: query, schema: {type: integer}}
+        - {name: position_ms, in: query, required: true, schema: {type: integer}}
+        - {name: timestamp_us, in: query, required: true, schema: {type: integer}}
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {description: The copy is durable up to its size_bytes.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteFeedCopy
+      summary: Only between replicas. Delete the copy of a recording that is saved.
+      responses:
+        "200": {description: The copy is deleted.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/collect:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: sendFeedCopies
+      summary: Only between replicas. Send this replica's copies of the feed's recordings to another.
+      parameters: [{name: replica, in: query, schema: {type: integer}}]
+      responses:
+        "200": {description: That replica has stored them.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     delete:
@@ -519,6 +550,7 @@ components:
       properties:
         name: {type: string}
         title: {type: string}
+        stream_title: {type: string, description: "Only for a feed: the title that fans see, which is shortened to 48 bytes."}
         kind: {type: string, enum: [cut, upload, fan_feed]}
         state: {type: string, enum: [pending, published, ended, withdrawn]}
         rank: {type: string, enum: [pinned, official, fan]}

@@ -22,12 +22,12 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that each 200 of an approved feed on replica 0 is true. */
 @Timeout(120)
@@ -194,7 +194,6 @@ class FeedDurabilityTest {
   }
 
   @Test
-  @ExpectedToFail("Only the transcoding replica holds a piece until its segment is saved")
   void shouldSaveAcceptedVideoOfALostReplica() throws Exception {
     assertThat(sendPiece(0, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4()))
         .isEqualTo(200);
@@ -203,6 +202,41 @@ class FeedDurabilityTest {
         () -> origins.sendRequest(1, fan, "POST feeds/" + name + "/resume").statusCode() == 200);
     origins.requestJson(1, fan, "DELETE feeds/" + name, "");
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(8);
+  }
+
+  @Test
+  void shouldSaveOnlyTheApprovedVideoOfALostReplicaAtTheEndAndThenDeleteItsCopies()
+      throws Exception {
+    fan = origins.issueTicket(2);
+    name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
+    int offset = VIDEO.length * 5 / 8;
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, offset))).isEqualTo(200);
+    waitUntilPreviewAge(1500);
+    origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+    assertThat(sendPiece(offset, Arrays.copyOfRange(VIDEO, offset, VIDEO.length))).isEqualTo(200);
+    origins.isolatedIds.add(0);
+
+    HttpResponse<byte[]> response;
+    do {
+      response = origins.sendRequest(1, fan, "DELETE feeds/" + name);
+    } while (response.statusCode() == 503);
+
+    LoopbackOrigins.parseSuccess(response);
+    assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(2);
+    origins.isolatedIds.clear();
+    for (int id = 0; id < 3; id++) {
+      Path copies = origins.getDataDirectory(id).resolve("gareplay-recordings");
+      waitUntil(() -> Directories.isEmptyDirectory(copies));
+    }
+    assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldAnswerALongTitleWithWhatFansSeeOfIt() throws Exception {
+    JsonNode feed = origins.requestJson(0, fan, "POST feeds?title=" + "x".repeat(49), "");
+
+    assertThat(feed.path("title").asText()).isEqualTo("x".repeat(49));
+    assertThat(feed.path("stream_title").asText()).isEqualTo("x".repeat(48));
   }
 
   private int sendPiece(int offset, byte[] piece) throws Exception {

@@ -103,6 +103,34 @@ class TransportTest {
     assertThat(NumberedVideo.describeTone(result)).startsWith("#####.....".repeat(6));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "4000000,webm -live 1 -c:v libvpx -c:a libopus",
+    "4000000," + FRAGMENTS + "2M",
+    "0," + FRAGMENTS + "200k"
+  })
+  void continuesAFeedFromItsStoredPieces(long checkpointUs, String muxer) throws IOException {
+    Path source = createSource(0, muxer);
+    long timestampUs = StartPoint.FIRST_PICTURE;
+    if (checkpointUs > 0) {
+      try (UploadCamera lost =
+          UploadCamera.openFile(Clip.Feed.FORMAT, source, new StartPoint(timestampUs, 0))) {
+        assertThat(lost.readChunk()).isNotNull();
+        timestampUs = lost.getSourceTimestampUs(checkpointUs);
+      }
+    }
+    StartPoint start = new StartPoint(timestampUs, 6_400_000 - checkpointUs);
+
+    try (UploadCamera camera = UploadCamera.openFile(Clip.Feed.FORMAT, source, start)) {
+      Path result =
+          TestVideos.saveRecording(
+              directory, Recording.readSegments(camera.getFormat(), camera::readChunk, 9));
+      assertThat(NumberedVideo.readFrameIndexes(result))
+          .startsWith(IntStream.range(192, 270).boxed().toArray(Integer[]::new));
+      assertThat(NumberedVideo.describeTone(result)).isEqualTo("#....." + "#####.....".repeat(2));
+    }
+  }
+
   private Path createSource(int audioStartSeconds, String muxer) throws IOException {
     return TestVideos.createVideo(
         directory.resolve(muxer.startsWith("hls") ? "source.m3u8" : "source"),

@@ -1,0 +1,141 @@
+package org.gareplay.server.api;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.gareplay.server.storage.Directories;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This replica's copy of the bytes of one recording of a fan's feed. Every copy is a prefix of what
+ * the recording's transcoder has received. Thread-safe.
+ */
+final class StoredRecording {
+  /**
+   * An identifier is the start time in milliseconds, followed by these bits of the replica's id.
+   */
+  private static final int REPLICA_BITS = 2;
+
+  /** Holds 34 minutes in milliseconds, which is twice a feed's limit. */
+  private static final int POSITION_BITS = 21;
+
+  /**
+   * The start of a segment. All earlier video is saved, or must not be published.
+   *
+   * @param positionMs its time in the transcoder's output
+   * @param timestampUs its time in the recording
+   */
+  record Checkpoint(long positionMs, long timestampUs) {}
+
+  private final String feedName;
+  private final long id;
+  private final Path file;
+  private final Path checkpointFile;
+  private volatile long byteCount;
+  private volatile @Nullable Checkpoint checkpoint;
+  private boolean deleted;
+
+  StoredRecording(Path directory, String feedName, long id) throws IOException {
+    this.feedName = feedName;
+    this.id = id;
+    file = directory.resolve(feedName + "." + id);
+    checkpointFile = Path.of(file + ".checkpoint");
+    byteCount = file.toFile().length();
+    if (checkpointFile.toFile().length() == 2 * Long.BYTES) {
+      ByteBuffer fields = ByteBuffer.wrap(Files.readAllBytes(checkpointFile));
+      checkpoint = new Checkpoint(fields.getLong(), fields.getLong());
+    }
+  }
+
+  static long createId(long startedAtMs, int replicaId) {
+    return startedAtMs << REPLICA_BITS | replicaId;
+  }
+
+  String getFeedName() {
+    return feedName;
+  }
+
+  long getId() {
+    return id;
+  }
+
+  long getStartedAtMs() {
+    return id >> REPLICA_BITS;
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns null unless a piece was accepted after the feed's approval. */
+  @Nullable Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Is equal on all replicas, so the origin saves a segment once, whoever transcodes it. */
+  long getSegmentToken(long positionMs) {
+    return id << POSITION_BITS | positionMs;
+  }
+
+  /** Ignores {@code bytes} if {@code offset} is beyond the end of this copy. */
+  synchronized void writeBytes(long offset, byte[] bytes) throws IOException {
+    checkExists();
+    if (offset > byteCount) {
+      return;
+    }
+    SegmentFiles.checkFreeSpace(Files.getFileStore(file.resolveSibling("")), "a feed");
+    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+      output.seek(offset);
+      output.write(bytes);
+    }
+    byteCount = Math.max(byteCount, offset + bytes.length);
+  }
+
+  byte[] readBytes(long offset, int maxCount) throws IOException {
+    int count = (int) Math.min(maxCount, Math.max(0, byteCount - offset));
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(count == 0 ? 0 : offset);
+      return input.readNBytes(count);
+    }
+  }
+
+  /** Makes the bytes durable, and also {@code latest} unless it precedes the stored checkpoint. */
+  synchronized void syncFiles(Checkpoint latest) throws IOException {
+    writeBytes(byteCount, new byte[0]);
+    Directories.syncPath(file);
+    Checkpoint previous = checkpoint;
+    if (previous == null || latest.positionMs() > previous.positionMs()) {
+      ByteBuffer fields = ByteBuffer.allocate(2 * Long.BYTES);
+      fields.putLong(latest.positionMs()).putLong(latest.timestampUs());
+      Files.write(checkpointFile, fields.array(), CREATE, WRITE, DSYNC);
+      if (previous == null) {
+        Directories.syncPath(file.resolveSibling(""));
+      }
+      checkpoint = latest;
+    }
+  }
+
+  synchronized void deleteFiles() throws IOException {
+    deleted = true;
+    Files.deleteIfExists(checkpointFile);
+    Files.deleteIfExists(file);
+  }
+
+  private void checkExists() throws NoSuchFileException {
+    if (deleted) {
+      throw new NoSuchFileException(file.toString());
+    }
+  }
+}
