@@ -4,11 +4,11 @@
 
 **Cause.** One seed's motion share depends on which phones happen to serve as heads, and ranges from 0.49 to 0.91.
 
-**Fix, in part.** The test runs five consecutive seeds. The count of top-ups and the lower limit apply to each, and the upper limit to the running mean.
-It therefore still applies to seed 1 alone, and a correct change of the protocol may exceed it.
+**Fix.** The test runs ten consecutive seeds. The count of top-ups and the lower limit apply to each. Their mean must be at most 0.87, a limit that comes from twenty other seeds:
+they have a mean of 0.74 and a standard deviation of 0.145, and five of them exceed the old limit.
 
-**Failed attempt.** Bounding only the mean of all five was rejected by the independent review as less strict.
+**Failed attempts.** Bounding the mean of five at 0.9 was rejected by the independent review as less strict. Bounding the running mean still applied the limit to seed 1 alone.
 
 **Test.** `MatchDayTest.sampleWithHeavyLoss_cannotTopUpEveryMember`.
 
-**Cost.** Four more short simulations.
+**Cost.** Nine more short simulations.

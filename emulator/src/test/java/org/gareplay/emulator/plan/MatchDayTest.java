@@ -43,11 +43,12 @@ class MatchDayTest {
   @Test
   void sampleWithHeavyLoss_cannotTopUpEveryMember() throws IOException {
     DoubleSummaryStatistics motionShares = new DoubleSummaryStatistics();
-    for (int seed = 1; seed <= 5; seed++) {
+    for (int seed = 1; seed <= 10; seed++) {
       motionShares.accept(simulateHeavyLoss(seed).getNumber("motion_share"));
-      // Nearly all phones serve as heads at some time, so the slots do not determine this share.
-      assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.9);
     }
+    // One seed's share depends on which phones serve as heads. Seeds 101 to 120 have a mean of 0.74
+    // and a standard deviation of 0.145, so this limit is 2.8 standard errors above that mean.
+    assertThat(motionShares.getAverage()).isLessThanOrEqualTo(0.87);
     assertThat(motionShares.getMin()).isGreaterThanOrEqualTo(0.3);
   }
 
