@@ -287,12 +287,13 @@ class ReplayPageTest extends PageFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2000, false", "200, false", "200, true"})
-  void presentsNoFrameOutsideInAndOutPoints(int segmentMs, boolean watchedLive) throws Exception {
+  @CsvSource({"2000, false, 1900", "200, false, 1900", "200, true, 1900", "200, false, 1880"})
+  void presentsNoFrameOutsideInAndOutPoints(int segmentMs, boolean watchedLive, int inMs) throws Exception {
     List<LayerChunk> source =
         TestMedia.encodeSource(
             directory,
-            "color=red:s=320x180:r=30,drawbox=c=green:t=fill:enable='between(n,57,122)'",
+            "color=red:s=320x180:r=30,drawbox=c=green:t=fill:enable='between(n,%d,122)'"
+                .formatted(inMs * 30 / 1000),
             320,
             3,
             segmentMs);
@@ -302,7 +303,7 @@ class ReplayPageTest extends PageFixture {
       selectGoalCamera();
     }
     page.evaluate(RECORD_COLOURS);
-    ClipEntry clip = client.publishTrimmedClip(segmentMs, source.size(), 1900, 4100);
+    ClipEntry clip = client.publishTrimmedClip(segmentMs, source.size(), inMs, 4100);
     BooleanSupplier hasThumbnail =
         () ->
             (boolean)
@@ -313,7 +314,9 @@ class ReplayPageTest extends PageFixture {
     }
     playClip(clip, source);
     waitForVideo("video.ended");
-    assertEquals(22, evaluateOnVideo("Math.round(10 * video.duration)"));
+    double expectedDurationS = 4.1 - Math.floorDiv(inMs * 30, 1000) / 30.0;
+    assertEquals(expectedDurationS, ((Number) evaluateOnVideo("video.duration")).doubleValue(), 0.05);
+    assertEquals(true, evaluateOnVideo("video.buffered.start(0) < 0.005"));
     evaluateOnVideo("video.play()");
     waitForVideo("video.ended");
     evaluateOnVideo("video.currentTime = 0");

@@ -72,7 +72,8 @@ export class PartLoader {
     const type = `video/mp4; codecs="${part.codecs}"`;
     await this.#opened;
     if (!this.#buffer) {
-      this.originMs = part.start_ms;
+      // start_ms is rounded, and browsers drop a key frame before time 0 with all that depends on it.
+      this.originMs = part.start_ms - 1;
       this.#buffer = this.#source.addSourceBuffer(type);
       this.#buffer.timestampOffset = -this.originMs / 1000;
     } else if (part.codecs !== this.#codecs) {
