@@ -6,4 +6,6 @@ Found by the independent test of the pages, in Chromium on the demo.
 
 **Fix.** Viewers watch the main camera while one of lower rank is stopped, and return when it resumes. An ended camera's button reads "Show its replays".
 
+**Failed attempt.** The first fix compared the main camera with the first listed stream. The independent test of that fix let a warm-up end before the match, and viewers stayed black. The page now compares the two cameras' ranks.
+
 **Test.** `LivePageTest.watchesMainCameraWhileAnotherOneIsStopped`. The cost was not measured.

@@ -1,5 +1,7 @@
 package org.gareplay.player;
 
+import java.util.Arrays;
+import org.gareplay.protocol.record.Directory;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatList;
 import static org.gareplay.protocol.phone.Outcome.FULL;
@@ -247,13 +249,19 @@ class LivePageTest extends PageFixture {
     assertThatList((List<?>) page.evaluate("events")).isEqualTo(List.of("320", "160"));
   }
 
-  @Test
-  void watchesMainCameraWhileAnotherOneIsStopped() {
+  @ParameterizedTest
+  @ValueSource(strings = {"absent", "ended", "stopped"})
+  void watchesMainCameraWhileAnotherOneIsStopped(String warmUpState) {
     selectGoalCamera();
+    Directory.Entry[] entries = {
+      client
+          .createEntry(77, "warm-up", warmUpState.equals("stopped"))
+          .withEnded(warmUpState.equals("ended")),
+      client.createEntry(ScriptedClient.MAIN_STREAM_ID, ScriptedClient.MAIN_STREAM, false),
+      client.createEntry(ScriptedClient.GOAL_STREAM_ID, ScriptedClient.GOAL_STREAM, true)
+    };
     client.publishStreams(
-        2000,
-        client.createEntry(ScriptedClient.MAIN_STREAM_ID, ScriptedClient.MAIN_STREAM, false),
-        client.createEntry(ScriptedClient.GOAL_STREAM_ID, ScriptedClient.GOAL_STREAM, true));
+        2000, Arrays.copyOfRange(entries, warmUpState.equals("absent") ? 1 : 0, entries.length));
     assertThat(page.locator("#toast")).containsText("The venue has stopped");
     assertThat(page.locator("#cameras button")).hasAttribute("aria-pressed", "true");
     client.publishDirectory(2000, false);

@@ -17,7 +17,7 @@ export const getPlayableStream = (state) => (findSubscribed(state)?.stopped ? nu
 export function selectStream(state, chosenStream) {
   const chosen = state.streams.find(({ name }) => name === chosenStream);
   const [main] = listCameras(state);
-  const replaced = chosen?.stopped && main === state.streams[0];
+  const replaced = chosen?.stopped && main && state.streams.indexOf(main) < state.streams.indexOf(chosen);
   if (chosenStream === null || (chosen && !chosen.ended && !replaced)) return chosenStream;
   return main?.name ?? state.stream;
 }
