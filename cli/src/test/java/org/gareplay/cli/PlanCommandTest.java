@@ -139,6 +139,11 @@ class PlanCommandTest {
     assertThat(output.toString())
         .contains("the sample cannot decide")
         .doesNotContain("Below the target", "misses the target");
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(directory.resolve("plan/plan.html").toUri().toString());
+      assertThat(page.innerText("#stands")).contains("?").doesNotContain("✕");
+    }
   }
 
   @Test

@@ -118,7 +118,8 @@ public record Plan(
         .put("seatCount", stand.seatCount())
         .put("playedMbps", stand.playedMbps())
         .put("motionShare", stand.motionShare())
-        .put("meetsTarget", stand.mayMeetTarget(options.targetMbps()));
+        .put("meetsTarget", stand.meetsTarget(options.targetMbps()))
+        .put("mayMeetTarget", stand.mayMeetTarget(options.targetMbps()));
   }
 
   private int countPhones(WidthResult result) {

@@ -40,13 +40,13 @@ function drawMap() {
       context.fillRect((x - left) * scale - size / 2, (top - y) * scale - size / 2, size, size);
     }
   }
-  const missedNames = new Set(stands.slice(1).filter(({ meetsTarget }) => !meetsTarget).map(({ name }) => name));
+  const marksByName = new Map(stands.slice(1).map((score) => [score.name, getMark(score)]));
   context.font = `bold ${Math.min(MAX_MARK_PX, MARK_SIZE_M * scale)}px sans-serif`;
   context.textAlign = "center";
   context.textBaseline = "middle";
   context.fillStyle = getComputedStyle(canvas).getPropertyValue("--text");
-  for (const block of blocks.filter(({ selected, stand: name }) => selected && missedNames.has(name))) {
-    context.fillText("✕", (block.xM - left) * scale, (top - block.yM) * scale);
+  for (const block of blocks.filter(({ selected }) => selected)) {
+    context.fillText(marksByName.get(block.stand), (block.xM - left) * scale, (top - block.yM) * scale);
   }
 }
 
@@ -56,8 +56,15 @@ function appendRow(header, cells) {
   return cells.map((text) => appendElement(row, "td", text));
 }
 
-function formatStand({ playedMbps, motionShare, meetsTarget }) {
-  return `${meetsTarget ? "" : "✕\u00a0"}${(Math.floor(playedMbps * 100) / 100).toFixed(2)} (${Math.floor(motionShare * 1000) / 10}\u00a0%)`;
+/** A question mark means that the sample cannot decide. */
+function getMark({ meetsTarget, mayMeetTarget }) {
+  if (meetsTarget) return "";
+  return mayMeetTarget ? "?" : "✕";
+}
+
+function formatStand(score) {
+  const { playedMbps, motionShare, meetsTarget } = score;
+  return `${meetsTarget ? "" : `${getMark(score)}\u00a0`}${(Math.floor(playedMbps * 100) / 100).toFixed(2)} (${Math.floor(motionShare * 1000) / 10}\u00a0%)`;
 }
 
 data.conclusions.forEach((text) => appendElement(getElement("conclusions"), "li", text));
@@ -65,7 +72,7 @@ appendRow("Stand", ["Seats", ...data.results.map(({ widthMhz }) => `${widthMhz} 
 data.results[0].stands.forEach(({ name, seatCount }, index) => {
   const scores = data.results.map(({ stands }) => stands[index]);
   const [, ...cells] = appendRow(name, [seatCount, ...scores.map(formatStand)]);
-  cells.forEach((cell, column) => cell.classList.toggle("missed", !scores[column].meetsTarget));
+  cells.forEach((cell, column) => cell.classList.toggle("missed", !scores[column].mayMeetTarget));
   if (index > 0) {
     appendElement(getElement("stand"), "option", name, { value: name });
   }
