@@ -229,7 +229,9 @@ export function* checkStalls(events, scenario) {
 
 /** Returns whether the scenario's only events take heads away. Each such scenario leaves spare phones. */
 export function losesOnlyHeads({ events = [] }) {
-  const isHeadLoss = ({ action, target }) => target?.role === "head" && ["crash", "pause", "cut", "walk"].includes(action);
+  const isDrain = (values) => values !== undefined && Object.keys(values).every((path) => path.startsWith("phones.battery"));
+  const isHeadLoss = ({ action, target, values }) =>
+    target?.role === "head" && (["crash", "pause", "cut", "walk"].includes(action) || isDrain(values));
   return events.length > 0 && events.every(isHeadLoss);
 }
 
