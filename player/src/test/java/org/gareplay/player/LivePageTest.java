@@ -1,7 +1,5 @@
 package org.gareplay.player;
 
-import java.util.Arrays;
-import org.gareplay.protocol.record.Directory;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatList;
 import static org.gareplay.protocol.phone.Outcome.FULL;
@@ -14,10 +12,12 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener.Failure;
+import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

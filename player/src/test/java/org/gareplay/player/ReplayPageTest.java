@@ -288,7 +288,8 @@ class ReplayPageTest extends PageFixture {
 
   @ParameterizedTest
   @CsvSource({"2000, false, 1900", "200, false, 1900", "200, true, 1900", "200, false, 1880"})
-  void presentsNoFrameOutsideInAndOutPoints(int segmentMs, boolean watchedLive, int inMs) throws Exception {
+  void presentsNoFrameOutsideInAndOutPoints(int segmentMs, boolean watchedLive, int inMs)
+      throws Exception {
     List<LayerChunk> source =
         TestMedia.encodeSource(
             directory,
@@ -315,7 +316,8 @@ class ReplayPageTest extends PageFixture {
     playClip(clip, source);
     waitForVideo("video.ended");
     double expectedDurationS = 4.1 - Math.floorDiv(inMs * 30, 1000) / 30.0;
-    assertEquals(expectedDurationS, ((Number) evaluateOnVideo("video.duration")).doubleValue(), 0.05);
+    assertEquals(
+        expectedDurationS, ((Number) evaluateOnVideo("video.duration")).doubleValue(), 0.05);
     assertEquals(true, evaluateOnVideo("video.buffered.start(0) < 0.005"));
     evaluateOnVideo("video.play()");
     waitForVideo("video.ended");
