@@ -60,6 +60,8 @@ public final class OriginFeed {
   private long connectedUntilUs = Long.MIN_VALUE;
   private long matchId;
   private int position;
+  private int requiredPosition;
+  private long recordsDueUs;
   private int clipSequence;
   private int keyIndex;
 
@@ -214,6 +216,7 @@ public final class OriginFeed {
       matchId = newMatchId;
       keyIndex = 0;
       position = 0;
+      requiredPosition = 0;
       clipSequence = 0;
       outdatedSequence = 0;
       pagedEntries.clear();
@@ -242,10 +245,12 @@ public final class OriginFeed {
     selectMatch(nowUs, message.matchId());
     if (message.requiredPosition() > position) {
       // After a gap the edge may lack the key or the directory for these records.
+      requiredPosition = Math.max(requiredPosition, message.position());
       sendSubscription(nowUs, replicaId);
       return;
     }
     position = Math.max(position, message.position());
+    recordsDueUs = nowUs + LEADER_TIMEOUT_US;
     AccessUpdate access = message.access();
     if (access != null) {
       tickets = tickets.applyUpdate(access);
@@ -332,7 +337,8 @@ public final class OriginFeed {
                 position,
                 clipSequence,
                 outdatedSequence,
-                link.getRelayId())
+                link.getRelayId(),
+                position == 0 || position < requiredPosition || nowUs >= recordsDueUs)
             .toBytes());
   }
 }

@@ -197,6 +197,7 @@ final class FeedService {
     int knownSequence = sameMatch ? subscription.clipSequence() : 0;
     List<Integer> knownState = List.of(knownPosition, knownSequence);
     if (knownPosition >= position
+        || (sameMatch && !subscription.replayRequested())
         || (knownState.equals(subscriber.replayedState)
             && context.getNowUs() < subscriber.replayExpiryUs)) {
       return;

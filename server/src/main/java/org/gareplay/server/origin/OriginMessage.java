@@ -77,7 +77,8 @@ public sealed interface OriginMessage {
               in.readInt32(),
               in.readInt32("clip sequence", 0, 1 << 24),
               in.readInt32("outdated sequence", 0, 1 << 24),
-              in.readInt8());
+              in.readInt8(),
+              in.readBoolean());
       case 7 ->
           new Records(
               in.readInt64(),
@@ -387,6 +388,8 @@ public sealed interface OriginMessage {
    *
    * @param outdatedSequence the edge's clip entries up to this one may have a retired signing key
    * @param relayId the follower through which the edge wants generations, or -1 for none
+   * @param replayRequested whether pushes had a gap or have stopped; otherwise they are only
+   *     delayed
    */
   record Subscription(
       Heartbeat heartbeat,
@@ -395,7 +398,8 @@ public sealed interface OriginMessage {
       int position,
       int clipSequence,
       int outdatedSequence,
-      int relayId)
+      int relayId,
+      boolean replayRequested)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
@@ -406,7 +410,8 @@ public sealed interface OriginMessage {
           .writeInt32(position)
           .writeInt32(clipSequence)
           .writeInt32(outdatedSequence)
-          .writeInt8(relayId);
+          .writeInt8(relayId)
+          .writeBoolean(replayRequested);
     }
   }
 

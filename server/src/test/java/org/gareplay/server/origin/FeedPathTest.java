@@ -26,6 +26,27 @@ class FeedPathTest extends ShortSegmentFixture {
     assertThat(generations).isNotEmpty().doesNotHaveDuplicates();
   }
 
+  /** A delayed subscription names an old position, although every push is on its way. */
+  @Test
+  void shouldReplayNothingToAnEdgeThatIsOnlyBehind() {
+    cluster.nodes.get(VirtualCluster.EDGE).sendDelayUs = 150_000;
+    List<OriginMessage.Records> replays = new ArrayList<>();
+    cluster.messageFilter =
+        (receiverId, message) -> {
+          if (receiverId == VirtualCluster.EDGE
+              && OriginMessage.parseMessage(message) instanceof OriginMessage.Records records
+              && records.requiredPosition() == 0) {
+            replays.add(records);
+          }
+          return true;
+        };
+
+    cluster.advanceMs(3000);
+
+    assertThat(replays).isEmpty();
+    cluster.assertConverged();
+  }
+
   private static boolean isGeneration(byte[] message) {
     try {
       return OriginMessage.parseMessage(message) instanceof OriginMessage.Generation;
