@@ -63,6 +63,8 @@ class DialogPageTest extends PageFixture {
           201 | published | The venue approved “Fan video”.
           201 | withdrawn | The venue approved “Fan video”, and later withdrew it.
           422 | none      | “Fan video” was not shared: the file has no video
+          502 | none      | It is not known whether “Fan video” arrived: the file has no video. If it did, it appears under Replays after the venue approves it.
+          503 | none      | It is not known whether “Fan video” arrived: the file has no video. If it did, it appears under Replays after the venue approves it.
           """)
   void reportsResultAfterReloadDuringUpload(int status, String state, String expectedNotice) {
     CountDownLatch received = new CountDownLatch(1);

@@ -178,15 +178,16 @@ class ReplayPageTest extends PageFixture {
     waitForVideo("video.buffered.length === 1 && video.buffered.end(0) > 5.9");
   }
 
-  @Test
-  void replaysLastSecondsEvenIfOriginRefusesCut() {
+  @ParameterizedTest
+  @CsvSource({"429, Not saved to Replays", "503, Saving to Replays was not confirmed"})
+  void replaysLastSecondsEvenIfOriginRefusesCut(int status, String expectedPrefix) {
     originRoutes.post(
-        "/api/v1/clips", context -> context.status(429).json(Map.of("error", context.body())));
+        "/api/v1/clips", context -> context.status(status).json(Map.of("error", context.body())));
     client.playSegment(0, FULL, segments.get(0));
     page.click("#last-ten");
     assertThat(page.locator("#mode")).hasText("Replay");
     assertThat(page.locator("#toast"))
-        .hasText("Not saved to Replays: {\"stream\":\"main\",\"last_seconds\":10,\"last\":0}");
+        .hasText(expectedPrefix + ": {\"stream\":\"main\",\"last_seconds\":10,\"last\":0}");
     waitForVideo("video.controls && video.currentTime > 0.2");
     assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
   }

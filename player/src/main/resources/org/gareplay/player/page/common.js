@@ -39,6 +39,9 @@ export function describeError(body, retryAfterS) {
   return retryAfterS && body?.error ? `${body.error}. Try again in ${retryAfterS} s.` : body?.error;
 }
 
+/** Returns whether a change that got this error response may still have taken effect. */
+export const isOutcomeUnknown = (status, retryAfterS) => status === 502 || (status === 503 && !retryAfterS);
+
 /** Sets an element's text and hides it if empty. An unchanged live region is not announced again. */
 export function setText(id, text) {
   const element = getElement(id);
@@ -55,6 +58,7 @@ export async function callApi(method, path, body) {
   const result = await response.json().catch(() => ({}));
   if (response.ok) return result;
   const { status, headers } = response;
-  const message = describeError(result, headers.get('Retry-After')) ?? `HTTP status ${status}`;
-  throw Object.assign(new Error(message), { status });
+  const retryAfterS = headers.get('Retry-After');
+  const message = describeError(result, retryAfterS) ?? `HTTP status ${status}`;
+  throw Object.assign(new Error(message), { status, refused: !isOutcomeUnknown(status, retryAfterS) });
 }

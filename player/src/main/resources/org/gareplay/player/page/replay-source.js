@@ -76,7 +76,7 @@ export class ReplaySource {
       showToast('Saved to Replays');
       return getClipPath(name);
     } catch (error) {
-      showToast(`Not saved to Replays: ${error.message}`);
+      showToast(`${error.refused ? 'Not saved to Replays' : 'Saving to Replays was not confirmed'}: ${error.message}`);
       return null;
     }
   }

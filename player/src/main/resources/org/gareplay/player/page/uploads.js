@@ -1,4 +1,4 @@
-import { callApi, describeError, getElement, setText, showNotice } from './common.js';
+import { callApi, describeError, getElement, isOutcomeUnknown, setText, showNotice } from './common.js';
 
 const MAX_UPLOAD_MIB = 256;
 const PENDING_KEY = 'gareplay.pending-uploads.v1';
@@ -56,7 +56,11 @@ function finishUpload(upload, { status, body, retry_after_s }) {
   replacePendingUpload(upload, pending ? { ...upload, name: answer.name } : null);
   if (!stored) {
     const reason = describeError(answer, retry_after_s) ?? 'the transfer was interrupted';
-    reportResult(`“${upload.title}” was not shared: ${reason}`);
+    reportResult(
+      isOutcomeUnknown(status, retry_after_s)
+        ? `It is not known whether “${upload.title}” arrived: ${reason}. If it did, it appears under Replays after the venue approves it.`
+        : `“${upload.title}” was not shared: ${reason}`,
+    );
     return;
   }
   clearSentTitle(upload.title);
