@@ -82,6 +82,24 @@ class ReplayEditorTest extends DashboardFixture {
   }
 
   @Test
+  void keepsMarkedPointsIfTheMatchEndsBetweenSeconds() throws IOException {
+    publishRecording("main", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, FORMAT, 462));
+    openHealthyDashboard();
+    page.click("text=Edit replay");
+    assertThat(page.locator("#publish-replay")).isEnabled();
+    page.getByLabel("In point 0.2 s later").click();
+    page.click("#window-earlier");
+    assertThat(page.locator("#window-range")).hasText("0:02.40 to 1:02.40");
+    page.click("#window-later");
+    assertThat(page.locator("#in-time")).hasText("1:22.60");
+
+    page.press("#window-end", "Home");
+    assertThat(page.locator("#in-time")).hasText("0:50.00");
+    page.press("#window-end", "End");
+    assertThat(page.locator("#in-time")).hasText("1:22.60");
+  }
+
+  @Test
   void publishesEqualPointsAsANewReplayAlsoAfterAWithdrawal() throws IOException {
     openEditor(12);
     publishReplay("first");

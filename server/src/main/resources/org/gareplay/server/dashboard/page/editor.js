@@ -13,6 +13,8 @@ const editor = getElement('editor');
 const windowEnd = getElement('window-end');
 let streamName;
 let openedAtMs;
+/** The slider rounds this to its step. */
+let windowEndMs = Infinity;
 let controller = new AbortController();
 
 function setStatus(text) {
@@ -44,6 +46,7 @@ async function fetchWindow(requestedEndMs, signal) {
   const period = periods.findLast((candidate) => candidate.startMs < targetMs);
   const endMs = Math.min(period.endMs, targetMs);
   const startMs = Math.max(period.startMs, endMs - WINDOW_MS);
+  windowEndMs = endMs;
   Object.assign(windowEnd, { min: minEndMs, max: stream.duration_ms, value: endMs });
   getElement('window-range').value = `${formatPosition(startMs)} to ${formatPosition(endMs)}`;
   const rendition = Math.max(0, period.renditionKbps.findLastIndex((kbps) => kbps >= MIN_PREVIEW_KBPS));
@@ -91,14 +94,17 @@ async function publishReplay() {
     if (pinned) await sendRequest('POST', `origin/clips/${encodeURIComponent(clip.name)}/pin`);
     return describePublication(clip);
   } catch (error) {
-    return `${describePublication(clip)} It is not pinned: ${error.message}`;
+    return `${describePublication(clip)} Its pin was not confirmed: ${error.message}`;
   }
 }
 
 bindAction(getElement('publish-replay'), publishReplay);
-windowEnd.addEventListener('change', () => showWindow(windowEnd.valueAsNumber));
-getElement('window-earlier').addEventListener('click', () => showWindow(windowEnd.valueAsNumber - WINDOW_MS / 2));
-getElement('window-later').addEventListener('click', () => showWindow(windowEnd.valueAsNumber + WINDOW_MS / 2));
+windowEnd.addEventListener('change', () => {
+  const { valueAsNumber, step, max } = windowEnd;
+  showWindow(valueAsNumber + Number(step) > Number(max) ? Number(max) : valueAsNumber);
+});
+getElement('window-earlier').addEventListener('click', () => showWindow(windowEndMs - WINDOW_MS / 2));
+getElement('window-later').addEventListener('click', () => showWindow(windowEndMs + WINDOW_MS / 2));
 getElement('window-latest').addEventListener('click', () => showWindow(Infinity));
 getElement('close-editor').addEventListener('click', () => editor.close());
 editor.addEventListener('close', () => {
