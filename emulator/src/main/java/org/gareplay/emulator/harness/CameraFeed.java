@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CameraFeed {
   /** For how long after a chunk that can reach the origin the heads have video to send. */
-  private static final long ACTIVITY_TIMEOUT_US = 500_000;
+  static final long ACTIVITY_TIMEOUT_US = 500_000;
 
   /** A segment that is being captured, and its chunks so far. */
   private record Capture(int slot, long startUs, List<CaptureChunk> chunks) {}
@@ -37,6 +37,7 @@ final class CameraFeed {
   private final Encoding encoding;
   private final int slotCount;
   private final @Nullable FileVideo file;
+  private final SourceMeter meter = new SourceMeter();
   private final BitSet startedSegments = new BitSet();
   private final Map<Integer, HistoryEvent.Captured> capturedSegments = new HashMap<>();
   private final Map<ClipSettings, List<Integer>> segmentsByClip = new HashMap<>();
@@ -115,6 +116,10 @@ final class CameraFeed {
               captured.keyFrame(),
               captured.renditions()));
     }
+  }
+
+  double getBytesPerUs(long windowUs) {
+    return meter.getBytesPerUs(context.getNowUs(), windowUs);
   }
 
   boolean isActive() {
@@ -215,6 +220,7 @@ final class CameraFeed {
       return;
     }
     owner.chunks().add(chunk);
+    meter.addChunk(context.getNowUs(), chunk.getByteCount());
     if (chunk.isEndOfSegment()) {
       recordCapture(owner);
       capture = null;

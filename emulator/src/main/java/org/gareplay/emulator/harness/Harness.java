@@ -71,7 +71,7 @@ public final class Harness implements TransmitListener, Closeable {
     fans = new Fans(context, cameras);
     transmissions = new RecentTransmissions(context.phones.size());
     ClusterCoverage coverage = new ClusterCoverage(context);
-    headMonitor = new HeadMonitor(context, coverage, transmissions, this::hasVideoToReceive);
+    headMonitor = new HeadMonitor(context, coverage, transmissions, new WatchedVideo(coverage, fans, cameras));
     NodeController controller = new NodeController(context, options, fans, cameras, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {
@@ -246,11 +246,6 @@ public final class Harness implements TransmitListener, Closeable {
 
   private void writeEvent(HistoryEvent event) {
     recorder.accept(event);
-  }
-
-  private boolean hasVideoToReceive(PhoneState phone) {
-    CameraFeed camera = cameras.get(fans.getFan(phone.index).getOnlineStream());
-    return camera != null && camera.isActive();
   }
 
   private Map<String, Long> sumCounters(List<? extends NodeState> nodes) {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.gareplay.emulator.harness.Vacancies.Vacancy;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.scenario.Action;
@@ -36,6 +35,7 @@ final class HeadMonitor {
   private final RunContext context;
   private final ClusterCoverage coverage;
   private final RecentTransmissions transmissions;
+  private final WatchedVideo video;
   private final HeadRoles roles;
   private final FailoverClocks clocks;
   private final Vacancies vacancies;
@@ -78,7 +78,8 @@ final class HeadMonitor {
       RunContext context,
       ClusterCoverage coverage,
       RecentTransmissions transmissions,
-      Predicate<PhoneState> hasVideoToReceive) {
+      WatchedVideo video) {
+ this.video = video;
     this.context = context;
     this.coverage = coverage;
     this.transmissions = transmissions;
@@ -88,7 +89,7 @@ final class HeadMonitor {
         new FailoverClocks(
             context,
             coverage,
-            hasVideoToReceive,
+            video::hasVideoToReceive,
             phone -> startedHeads.get(phone) && !roles.isRemoved(phone),
             phone -> roles.isRemoved(phone) ? null : trials.get(phone));
     context.scheduler.scheduleRepeatedTask(
@@ -295,7 +296,7 @@ final class HeadMonitor {
     HeadTerm term = terms.get(phone.index);
     long startUs = term == null ? 0 : term.trial.startUs;
     vacancies.addVacancy(
-        new Vacancy(loss, transmissions.getBytesPerUs(phone.index, startUs, timeUs), isOutOfRange));
+        new Vacancy(loss, transmissions.getBytesPerUs(phone.index, startUs, timeUs), video.getBytesPerUs(cluster, RecentTransmissions.RETENTION_US), isOutOfRange));
     context.getClusterPhones(cluster).stream()
         .filter(other -> other != phone)
         .forEach(other -> pollRole(other.index));
@@ -342,11 +343,13 @@ final class HeadMonitor {
           Math.max(
               0, Math.min(1, (context.getNowUs() - trial.startUs) / (double) UPDATE_INTERVAL_US));
       double referenceBytes = ShareTrial.getDefaultReferenceBytes(meanPeerBytes);
+      double sourceRatio = 1;
       if (vacancy != null) {
+        sourceRatio = vacancy.getSourceRatio(video.getBytesPerUs(trial.cluster, CameraFeed.ACTIVITY_TIMEOUT_US));
         referenceBytes =
             clocks.hasVideoToSend(trial.cluster) ? vacancy.bytesPerUs * UPDATE_INTERVAL_US : 0;
       }
-      trial.addInterval(intervalShare * meanPeerBytes, intervalShare * referenceBytes);
+      trial.addInterval(intervalShare * meanPeerBytes, intervalShare * referenceBytes, sourceRatio);
       if (trial.isBehind() || trial.isOver(context.getNowUs())) {
         endTrial(trial, vacancy);
       }

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /** The frames that went on the air in the last 4 s. */
 final class RecentTransmissions {
-  private static final long RETENTION_US = 4_000_000;
+  static final long RETENTION_US = 4_000_000;
 
   /** Over a shorter time, one turn on the air would overstate a rate. */
   private static final long MIN_RATE_WINDOW_US = 1_000_000;

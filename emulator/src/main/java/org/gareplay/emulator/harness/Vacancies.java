@@ -26,6 +26,9 @@ final class Vacancies {
     /** The lost head's transmit rate before the fault. */
     final double bytesPerUs;
 
+    /** The rate of the cluster's sources over the same time. */
+    private final double sourceBytesPerUs;
+
     /** Whether the head left its cluster's range, so that only a phone within it replaces it. */
     final boolean isOutOfRange;
 
@@ -36,11 +39,17 @@ final class Vacancies {
     boolean isClockRunning = true;
     long filledAtUs = Long.MAX_VALUE;
 
-    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs, boolean isOutOfRange) {
+    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs, double sourceBytesPerUs, boolean isOutOfRange) {
+ this.sourceBytesPerUs = sourceBytesPerUs;
       this.loss = loss;
       this.isOutOfRange = isOutOfRange;
       this.bytesPerUs = bytesPerUs;
       holders.add(loss.phone());
+    }
+
+    /** Returns the sources' {@code currentBytesPerUs} relative to their rate before the fault. */
+    double getSourceRatio(double currentBytesPerUs) {
+      return sourceBytesPerUs == 0 ? 1 : currentBytesPerUs / sourceBytesPerUs;
     }
   }
 

@@ -182,6 +182,46 @@ class FailoverMeasurementTest extends HarnessFixture {
     assertThat(finishRun().getNumber("failover_max_ms")).isNaN();
   }
 
+  /** The lost head sent 100 kB/s. A frame of 250 bytes every 100 ms is below a sixteenth of that. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 250, false", // The scene is unchanged.
+    "0.5, 250, false", // The source has more than a quarter of its bitrate.
+    "0.05, 250, true", // Half of the lost head's share of the quiet scene.
+    "0.05, 20, false" // Under a quarter of that share.
+  })
+  void lowerLimitOfAShare_fallsOnlyWithTheSourcesBitrate(
+      double sizeFactor, int symbolBytes, boolean isReplaced) throws IOException {
+    startRun(HEAD_CRASH + "," + createSceneChange(sizeFactor), "streams.0.mbps=4");
+    startAppointedHead(2, 0, 1000);
+    stopTransmitting(7, 0);
+    transmitEvery100Ms(7.2, 1, symbolBytes);
+    assertThat(finishRun().getNumber("failover_max_ms") < 1000).isEqualTo(isReplaced);
+  }
+
+  @Test
+  void quietScene_stillRequiresAQuarterOfTheOtherHeadsRate() throws IOException {
+    startRun(HEAD_CRASH + "," + createSceneChange(0.05), "streams.0.mbps=4");
+    startAppointedHead(2, 0, 1000);
+    startAppointedHead(2, 5, 200);
+    stopTransmitting(7, 0);
+    transmitEvery100Ms(7.2, 1, 250);
+    assertThat(finishRun().getNumber("failover_max_ms")).isNaN();
+  }
+
+  /** Changes the bitrate from the group of pictures at 6 s on. */
+  private static String createSceneChange(double sizeFactor) {
+    return "{'at_s': 5.9, 'action': 'set', 'values': {'streams.0.size_factor': " + sizeFactor + "}}";
+  }
+
+  private void transmitEvery100Ms(double startS, int phone, int symbolBytes) {
+    advanceTo(startS);
+    driver.heads.add(phone);
+    for (int index = 0; index < 80; index++) {
+      transmitHeadFrame(startS + 0.1 * index, phone, symbolBytes);
+    }
+  }
+
   @Test
   void headThatSendsInTurns_startsWithItsFirstTurn() throws IOException {
     startRun(HEAD_CRASH);

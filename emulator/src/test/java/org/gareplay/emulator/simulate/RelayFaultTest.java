@@ -78,7 +78,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("A replacement has too little video to send a head's share")
   void headsThatCrashInAQuietScene_areReplacedWithinOneSecond() throws IOException {
     runScenario(
         readScenario(
