@@ -66,13 +66,13 @@ public final class SendWindow {
         // A slow transfer is confirmed at once, but only a part of it passed within the interval.
         double share = Math.min(1, (double) getIntervalUs() / (nowUs - sent.timeUs));
         confirmed.addLast(new Transfer(sent.session, nowUs, (int) (share * sent.byteCount)));
+        recentBytes += confirmed.getLast().byteCount;
         byteCount += sent.byteCount;
         iterator.remove();
       } else if (nowUs - sent.timeUs > EXPIRY_US) {
         iterator.remove();
       }
     }
-    recentBytes += byteCount;
     while (!confirmed.isEmpty() && nowUs - confirmed.getFirst().timeUs > getIntervalUs()) {
       recentBytes -= confirmed.removeFirst().byteCount;
     }

@@ -49,7 +49,6 @@ class DirectDownloadsTest {
   void closeSlots() {
     catalogue.addRecord(network.origin.publishDirectory(false));
     downloads.setBudget(1, 100);
-    downloads.setMinWindowBytes(Long.MAX_VALUE);
     downloaders.setLimits(0, 0);
   }
 
@@ -121,9 +120,27 @@ class DirectDownloadsTest {
       stripes.sendStripe(session, new DownlinkMessage.Stripe(0, 0, true, symbols.size(), symbols));
       downloads.serveRequests(nowUs + elapsedUs, false);
       session.onStatus(nowUs + elapsedUs, session.getStatus());
+      TestHeads.confirmMessages(nowUs + elapsedUs, session, nowUs + elapsedUs - TICK_US);
     }
 
     assertThat(8e-6 * (getDownloadedBytes() - rampBytes) / 2).isCloseTo(expectedMbps, within(0.4));
+  }
+
+  @Test
+  void shouldStopAtSendWindowUntilDownloadsAreConfirmed() {
+    Session session = TestHeads.createSession(0);
+    downloaders.beginDownload(session.phoneId);
+    downloaders.setLimits(10, 10);
+    storeClip(4).forEach(segment -> downloads.addRequest(nowUs, session, createRequest(segment, 1, 0xffff)));
+    for (long elapsedUs = 0; elapsedUs < SECOND_US; elapsedUs += TICK_US) {
+      downloads.serveRequests(nowUs + elapsedUs, false);
+    }
+    long unconfirmedBytes = getDownloadedBytes();
+    assertThat(unconfirmedBytes).isBetween(10_000L, 100_000L);
+
+    TestHeads.confirmMessages(nowUs + SECOND_US, session, nowUs + SECOND_US - TICK_US);
+    downloads.serveRequests(nowUs + SECOND_US, false);
+    assertThat(getDownloadedBytes()).isGreaterThan(unconfirmedBytes);
   }
 
   @Test

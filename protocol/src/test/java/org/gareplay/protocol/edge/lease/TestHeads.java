@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.lease;
 
+import java.util.List;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -21,6 +22,12 @@ public final class TestHeads {
     head.session.onHeartbeat(nowUs, heartbeat);
     head.candidate.onHeartbeat(nowUs, heartbeat);
     head.onHeartbeat(heartbeat);
+  }
+
+  /** Confirms the messages that the edge sent up to {@code edgeTimeUs}. */
+  public static void confirmMessages(long nowUs, Session session, long edgeTimeUs) {
+    session.onHeartbeat(
+        nowUs, new UplinkMessage.Heartbeat(0, nowUs, edgeTimeUs, 0, 0, -1, 0, List.of(), List.of(), null));
   }
 
   /** Returns a head that was appointed at time 0, and whose shortest round trip is 50 ms. */
