@@ -1,7 +1,12 @@
-# Healthy heads are removed (open)
+# Healthy heads were removed
 
 - **Found by:** The match-day scenario's report.
-- **Fix:** Only the removals on a [starved tower](bug-k8-starved-tower.md).
-- **Open:** 48 small seeds had 182 false takeovers before and 171 after. In seed 810225, heads are dropped and appointed again every few seconds, probably because their reported placement alternates. Match day and real-time edge restarts were not repeated.
+- **Symptom:** In seed 810225, heads were dropped and appointed again every few seconds. In 813067, four of five were dropped after a change of the radio's settings.
+- **Cause:** A phone without signal strengths took any head that it heard for one within 19 m, so hearing a block 50 m away made it *displaced*. With signal strengths, shadowing did the same.
+  Separately, a new plan has no phone counts for up to 3 s, and edges took that for an empty sector.
+- **Fix:** A phone is displaced only if the distant block is measured within 6 dB of its own heads. The standbys' reports find the other walkers. `DownloaderShares` ignores an empty census.
+  The removals on a [starved tower](bug-k8-starved-tower.md) were fixed earlier.
 - **Failed attempt:** Requiring eight unheard symbols before a head counts as withholding let a real withholder stay beyond 2 s.
-- **Test:** Expected to fail: `RelayFaultTest.smallVenue_keepsItsHealthyHeads`.
+- **Test:** `RelayFaultTest.smallVenue_keepsItsHealthyHeads` and `DownloaderSharesTest.shouldKeepSharesWhileANewPlanHasNoCounts`; both failed before.
+- **Limit:** `false_takeovers` on 324 small seeds went only from 609 to 605. Half of that count is surplus deputies that are dismissed; an eighth is heads that a shrinking share of slots leaves no room for.
+  Match day and real-time edge restarts were not repeated.

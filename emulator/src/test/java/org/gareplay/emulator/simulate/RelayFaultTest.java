@@ -57,7 +57,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("Heads are dropped and appointed again every few seconds")
   void smallVenue_keepsItsHealthyHeads() throws IOException {
     Report report =
         runScenario(

@@ -56,7 +56,8 @@ public final class DownloaderShares {
     uncounted = nowUs - countedAtUs <= HANDOVER_US;
     censuses.removeIf(census -> nowUs - census.replacedAtUs > HANDOVER_US);
     Census latest = censuses.peekLast();
-    if (latest == null ? phoneCounts.isEmpty() : latest.phoneCounts.equals(phoneCounts)) {
+    // A new plan has no counts for its first seconds, and the phones have not left.
+    if (phoneCounts.isEmpty() || (latest != null && latest.phoneCounts.equals(phoneCounts))) {
       return;
     }
     if (latest == null) {

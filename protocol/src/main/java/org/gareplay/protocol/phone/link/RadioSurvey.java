@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.link;
 
+import java.util.Objects;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -133,11 +134,12 @@ public final class RadioSurvey {
     if (!measured && (onlyHead || !covered)) {
       lossDbByBlock.clear();
     }
-    boolean ownHeadsNearby = lossDbByBlock.remove(ownBlock) != null;
+    Mean ownLossDb = lossDbByBlock.remove(ownBlock);
     int nearestBlock = findUnexpectedBlock();
-    int block = ownHeadsNearby ? ownBlock : nearestBlock;
+    int block = ownLossDb == null ? nearestBlock : ownBlock;
     boolean displaced =
         block != nearestBlock
+            && isAsNear(nearestBlock, Objects.requireNonNull(ownLossDb))
             && lossDbByBlock.keySet().stream()
                 .allMatch(other -> getDistanceM(other) > SERVED_DISTANCE_M);
     placement = displaced ? Placement.DISPLACED : remote ? Placement.REMOTE : Placement.EXPECTED;
@@ -145,6 +147,15 @@ public final class RadioSurvey {
     epochFrameCount = 0;
     blockEpochStartUs = timer.getNowUs();
     return block;
+  }
+
+  /**
+   * Returns whether the heads of {@code block} are about as near as the own. Shadowing lets seated
+   * phones hear a distant block too, but weakly, which only signal strengths show.
+   */
+  private boolean isAsNear(int block, Mean ownLossDb) {
+    return measured
+        && Objects.requireNonNull(lossDbByBlock.get(block)).value < ownLossDb.value + DISPLACEMENT_DB / 2;
   }
 
   /** Returns the other block that is heard best if the map cannot explain that, else the own. */

@@ -47,4 +47,11 @@ class DownloaderSharesTest {
     shares.setPhoneCounts(14 * SECOND_US, after);
     assertThat(shares.getSlotCount(0, SLOT_COUNT, 4)).isEqualTo(largeCount);
   }
+
+  @Test
+  void shouldKeepSharesWhileANewPlanHasNoCounts() {
+    shares.setPhoneCounts(0, Map.of(0, 100));
+    shares.setPhoneCounts(10 * SECOND_US, Map.of());
+    assertThat(shares.getSlotCount(0, SLOT_COUNT, 4)).isEqualTo(SLOT_COUNT);
+  }
 }
