@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Beacons still arrive, but fewer video frames do, as when heads walk away from their block. */
 class AudienceTest {
@@ -62,7 +61,6 @@ class AudienceTest {
   }
 
   @Test
-  @ExpectedToFail("A head that withholds from its appointment on looks like one with a weak radio")
   void shouldReplaceHeadThatAlwaysWithholdsHalf() {
     List<TestPhone> heads = network.listHeads();
     heads.get(0).running = false;

@@ -13,6 +13,8 @@ final class AudienceMeter {
   /** With fewer standbys in a sample, one that walks or lies would decide it. */
   private static final int MIN_STANDBY_COUNT = 3;
 
+  private static final int MEAN_SAMPLE_COUNT = 4;
+
   private static final long MIN_SAMPLE_US = 3 * Heartbeat.STANDBY_INTERVAL_US;
 
   /** What one standby has received while the head's total rose from one count to the other. */
@@ -32,6 +34,9 @@ final class AudienceMeter {
 
   /** The highest ratio of its lower share to the best head's upper share. */
   double peakRelativeShare;
+
+  private int sampleCount;
+  private double meanShare;
 
   AudienceMeter(long nowUs) {
     sampledAtUs = nowUs;
@@ -79,12 +84,18 @@ final class AudienceMeter {
     }
     previousShare = latestShare;
     latestShare = shares.getAverage();
+    meanShare += (latestShare - meanShare) / Math.min(++sampleCount, 2 * MEAN_SAMPLE_COUNT);
     return isMeasured();
   }
 
   /** Returns whether there are two samples. A stalled report moves frames from one to the next. */
   boolean isMeasured() {
     return !Double.isNaN(previousShare);
+  }
+
+  /** Returns the mean of the recent samples, or NaN while there are too few. */
+  double getMeanShare() {
+    return sampleCount < MEAN_SAMPLE_COUNT ? Double.NaN : meanShare;
   }
 
   double getLowerShare() {

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.lease;
 
+import org.gareplay.protocol.edge.session.TokenBucket;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 
 import java.util.List;
@@ -24,9 +25,18 @@ final class AudienceMonitor {
   /** A head whose delivery has fallen to this part of its earlier value is moving out of range. */
   private static final double MIN_RETAINED_SHARE = 0.7;
 
+  /**
+   * A head that stays below this part of the best head's delivery withholds video or has a weak
+   * radio. Only a successor shows whether the block has a better one, so such attempts are rare.
+   */
+  private static final double MIN_LASTING_SHARE = 0.65;
+
+  private static final double ATTEMPTS_PER_SECOND = 1.0 / 30;
+
   /** The time constant of {@link #peakShare}; a fan walks out of range in less. */
   private static final double PEAK_DECAY_US = 120e6;
 
+  private final TokenBucket attempts = new TokenBucket();
   private final List<Head> heads;
   private final List<Session> sessions;
 
@@ -84,7 +94,10 @@ final class AudienceMonitor {
     peakUpdatedAtUs = nowUs;
     double minRelativeShare =
         Math.max(MIN_RELATIVE_SHARE, MIN_RETAINED_SHARE * meter.peakRelativeShare);
-    if (meter.getUpperShare() < minRelativeShare * bestLowerShare) {
+    if (meter.getUpperShare() < minRelativeShare * bestLowerShare
+        || (meter.getMeanShare() < MIN_LASTING_SHARE * bestLowerShare
+            && !head.session.isDisplaced()
+            && attempts.tryTake(nowUs, 1, ATTEMPTS_PER_SECOND, 2))) {
       head.session.markIsolated(nowUs);
     } else if (bestUpperShare < MIN_RETAINED_SHARE * peakShare) {
       peakShare = bestUpperShare;
