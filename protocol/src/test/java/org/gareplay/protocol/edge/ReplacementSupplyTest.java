@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -65,5 +67,20 @@ class ReplacementSupplyTest {
     heads.forEach(head -> head.uplinkFilter = message -> message);
     network.runFor(7 * SECOND_US / 4);
     network.assertAllSegmentsFull(3);
+  }
+
+  /** Each segment is one transmission, at the same phase of the heads' turns. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void shouldGiveNewHeadAShareOfAQuietScene(int position) {
+    network.repeatTask(100_000, () -> network.origin.publishSegment(network.origin.captureSegment(TestOrigin.LIVE_ID, 400, false)));
+    heads.get(position).running = false;
+    network.runUntil(() -> network.listHeads().size() == 5, SECOND_US);
+    TestPhone successor =
+        network.listHeads().stream().filter(phone -> !heads.contains(phone)).findFirst().orElseThrow();
+    network.phones.forEach(TestPhone::clearTraffic);
+    network.runFor(SECOND_US);
+
+    assertThat(successor.getTowerVideoBytes()).isGreaterThan(network.sumTowerVideoBytes() / 15);
   }
 }

@@ -46,6 +46,7 @@ public final class DownloaderBudget {
   private double settledLimit;
   private double totalLimit;
   private boolean recoveryPending;
+  private int unsuppliedClusterCount;
 
   /** The edge time of the newest message that any phone confirmed within a stall's duration. */
   private long responsiveAtUs = Times.NEVER_US;
@@ -96,6 +97,17 @@ public final class DownloaderBudget {
     return holdsSlot(phoneId) || canAdmitOverdue(phoneId);
   }
 
+  /**
+   * Returns whether the phone may download in place of a silent head. The reduced limit allows for
+   * downloads that continue beside another edge's, which a lost head's do not.
+   */
+  public boolean canAdmitReplacement(int phoneId) {
+    long abandonedCount =
+        slotsByPhoneId.values().stream().filter(slot -> slot.answerDueUs != Times.FOREVER_US).count();
+    return abandonedCount > 0
+        && fitsLimit(phoneId, Math.min(limit + abandonedCount, totalLimit * (1 - RESERVED_SHARE / 2)));
+  }
+
   /** Returns whether the phone may download directly or take over in a planned handover. */
   public boolean canAdmitOptional(int phoneId) {
     return canAdmitOptional(phoneId, 0);
@@ -103,12 +115,21 @@ public final class DownloaderBudget {
 
   /** Like {@link #canAdmitOptional(int)}, but leaves {@code awaitedCount} slots to others. */
   boolean canAdmitOptional(int phoneId, double awaitedCount) {
-    return fitsLimit(phoneId, getOptionalLimit(settledLimit) - awaitedCount);
+    return fitsBesideFirstHeads(phoneId, getOptionalLimit(settledLimit) - awaitedCount);
   }
 
   /** Like {@link #canAdmitOptional(int)}, but with half of the reserve, until heads need it. */
   boolean canAdmitOverdue(int phoneId) {
-    return fitsLimit(phoneId, limit - settledLimit * RESERVED_SHARE / 2);
+    return fitsBesideFirstHeads(phoneId, limit - settledLimit * RESERVED_SHARE / 2);
+  }
+
+  private boolean fitsBesideFirstHeads(int phoneId, double slotCount) {
+    return fitsLimit(phoneId, unsuppliedClusterCount == 0 ? slotCount : Math.min(slotCount, totalLimit - unsuppliedClusterCount));
+  }
+
+  /** Sets how many clusters wait for the slot of a first head. Other downloads leave those free. */
+  public void setUnsuppliedClusterCount(int unsuppliedClusterCount) {
+    this.unsuppliedClusterCount = unsuppliedClusterCount;
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.lease;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.edge.session.Session;
@@ -28,6 +29,9 @@ public final class Head {
 
   /** Stripes sent before this time have been transmitted and heard, or given to other heads. */
   public long transmittedUpToUs;
+
+  /** The standby that gets a copy of its stripes; see {@link StandbyPrefetch}. */
+  public @Nullable Session copyReceiver;
 
   /** The progress that it claimed at {@code claimedAtUs}; it counts once a peer hears it again. */
   private long claimedUpToUs;
@@ -65,6 +69,11 @@ public final class Head {
     audience = new AudienceMeter(nowUs);
     transmittedUpToUs = nowUs;
     countedSymbolCount = session.getRelayedSymbolCount();
+  }
+
+  /** Returns whether it was appointed, or has resumed after a silence, within {@code durationUs}. */
+  public boolean hasStartedWithin(long nowUs, long durationUs) {
+    return nowUs - Math.max(appointedAtUs, activeSinceUs) < durationUs;
   }
 
   public static boolean isAnySupplied(List<Head> heads) {

@@ -33,6 +33,7 @@ public final class HeadLeases {
   private final LeaseMonitor monitor;
   private final AudienceMonitor audience;
   private final HeadSelector selector;
+  private final StandbyPrefetch prefetch;
   private final AssignmentSender sender;
   private final long createdAtUs;
 
@@ -56,6 +57,7 @@ public final class HeadLeases {
     monitor = new LeaseMonitor(table.heads, pool);
     audience = new AudienceMonitor(table.heads, pool.sessions);
     selector = new HeadSelector(table, pool, monitor, downloaders, counters);
+    prefetch = new StandbyPrefetch(table, pool, monitor, downloaders);
     sender = new AssignmentSender(downlink, table.leases, pool);
     createdAtUs = nowUs;
     arrivedAtUs = nowUs;
@@ -104,6 +106,13 @@ public final class HeadLeases {
    */
   public void setOwnedElsewhere(boolean ownedElsewhere) {
     selector.setOwnedElsewhere(ownedElsewhere);
+  }
+
+  /** Returns whether the cluster has a willing phone, but no head with a downloader slot. */
+  public boolean isAwaitingFirstHead() {
+    return !Head.isAnySupplied(table.heads)
+        && !selector.isOwnedElsewhere()
+        && pool.sessions.stream().anyMatch(session -> session.getStatus().headDutyAllowed());
   }
 
   /** Returns whether the heads of a previous edge have had the time to enrol. */
@@ -155,6 +164,7 @@ public final class HeadLeases {
       table.releaseSubstitute(nowUs, candidate);
     }
     table.deputies.removeFormerDeputies(nowUs);
+    prefetch.removePhone(nowUs, candidate);
     pool.removeSession(session);
   }
 
@@ -319,5 +329,6 @@ public final class HeadLeases {
       sender.sendAssignments(nowUs, schedule);
     }
     table.supplyHeads(nowUs);
+    prefetch.updateReceiver(nowUs, nowUs - host.getInputLagUs());
   }
 }

@@ -58,9 +58,16 @@ final class HeadSelector {
     this.ownedElsewhere = ownedElsewhere;
   }
 
+  boolean isOwnedElsewhere() {
+    return ownedElsewhere;
+  }
+
   /** Updates the leases from the messages that have been read up to {@code readUpToUs}. */
   void updateHeads(long nowUs, long readUpToUs, int targetCount) {
     boolean recruiting = false;
+    if (nowUs < jammedUntilUs && isAnyServed(nowUs)) {
+      jammedUntilUs = Times.NEVER_US;
+    }
     for (Lease lease : table.leases) {
       lease.updateRenewal();
       if (lease.getState() == State.ACTIVE && nowUs < jammedUntilUs) {

@@ -69,6 +69,11 @@ final class Lease {
     return Objects.requireNonNull(holder);
   }
 
+  /** Returns whether the holder has a downloader slot, and has not fallen silent. */
+  boolean isSupplied() {
+    return holder != null && holder.supplied && state != State.SILENT;
+  }
+
   int getHolderId() {
     return holder == null ? HeadAssignment.VACANT : holder.session.phoneId;
   }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.lease;
 
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
 
@@ -158,6 +159,12 @@ final class LeaseMonitor {
   boolean isLost(long nowUs, Candidate candidate) {
     long overdueUs = getOverdueUs(nowUs, candidate);
     return overdueUs > LIMIT_US || (overdueUs > 0 && isUnheard(candidate));
+  }
+
+  /** Returns whether a head has been silent or unheard for half of the time to its takeover. */
+  boolean isSuspect(long nowUs, Candidate head) {
+    return getSilenceUs(nowUs, head) > SILENCE_US
+        || getUnheardUs(head) > Math.max(SILENCE_US, getFrameGapUs());
   }
 
   /** Returns whether a phone has missed a turn. */

@@ -195,7 +195,7 @@ final class LeaseTable {
   }
 
   private boolean canSupply(Lease lease) {
-    if (!Head.isAnySupplied(heads)) {
+    if (leases.stream().noneMatch(Lease::isSupplied)) {
       return downloaders.canAdmitFirstHead(lease.getHolderId());
     } else if (lease.getHolder().adopted) {
       return downloaders.canAdmit(lease.getHolderId());
@@ -203,7 +203,7 @@ final class LeaseTable {
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.
     return !lease.getHolder().session.isVisitor()
         && (lease.getState() == State.ACTIVE
-            ? downloaders.canAdmitWithMargin(lease.getHolderId())
+            ? downloaders.canAdmitWithMargin(lease.getHolderId()) || downloaders.canAdmitReplacement(lease.getHolderId())
             : downloaders.canAdmitOptional(lease.getHolderId()));
   }
 }

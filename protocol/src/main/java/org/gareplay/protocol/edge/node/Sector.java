@@ -203,10 +203,12 @@ final class Sector {
     double limit = 0;
     double settledLimit = 0;
     double totalLimit = 0;
+    int unsuppliedCount = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       HeadLeases leases = entry.getValue().leases;
       double share = getDownloaderShare(entry.getKey());
       totalLimit += share;
+      unsuppliedCount += leases.isAwaitingFirstHead() ? 1 : 0;
       limit += leases.getUsableShare(nowUs, share);
       settledLimit += leases.isSettled(nowUs) ? share : 0;
       entry
@@ -218,6 +220,7 @@ final class Sector {
     }
     downloaders.setLimits(limit, settledLimit);
     downloaders.setTotalLimit(totalLimit);
+    downloaders.setUnsuppliedClusterCount(unsuppliedCount);
     directDownloads.setBudget(
         clusters.size(),
         DirectDownloads.DIRECT_BANDWIDTH_SHARE

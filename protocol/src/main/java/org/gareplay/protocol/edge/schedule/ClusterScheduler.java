@@ -334,6 +334,11 @@ public final class ClusterScheduler {
   }
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
+    for (Head head : leases.getHeads()) {
+      if (head.copyReceiver != null) {
+        striper.copyShares(nowUs, head, head.copyReceiver);
+      }
+    }
     ClusterPart current = part;
     if (current == null || !hasWork(current)) {
       return;

@@ -21,6 +21,9 @@ final class HeadLink {
   /** Beyond the jitter of a link, for which its round trip stands, this much lag is a queue. */
   private static final long MAX_QUEUE_US = 300_000;
 
+  /** A new head gets its share for this long, even where others could send sooner. */
+  private static final long START_US = 3 * FailoverBudget.LIMIT_US / 2;
+
   final Head head;
   private UplinkMessage.RelayReport report = new UplinkMessage.RelayReport(0, 0, 0, 0, 100, 0);
   private UplinkMessage.@Nullable HearingReport hearing;
@@ -33,6 +36,9 @@ final class HeadLink {
   private long unreportedQuota = GenerationInfo.MAX_SYMBOL_COUNT;
 
   private long recordedGenerationId;
+
+  /** The bytes by which a new head is below half of an equal share. */
+  private double deficitBytes;
 
   HeadLink(Head head) {
     this.head = head;
@@ -166,6 +172,19 @@ final class HeadLink {
   /** Returns whether the head needs symbols to show that it still delivers, as in a quiet scene. */
   boolean isIdle(long nowUs) {
     return nowUs - turnsFreeAtUs > FailoverBudget.LIMIT_US;
+  }
+
+  /** Notes that one of {@code headCount} heads, {@code booked}, was given {@code byteCount} bytes. */
+  void updateDeficit(long nowUs, HeadLink booked, int byteCount, int headCount) {
+    deficitBytes =
+        head.hasStartedWithin(nowUs, START_US)
+            ? Math.max(-byteCount, deficitBytes + byteCount * (0.5 / headCount - (booked == this ? 1 : 0)))
+            : Double.NEGATIVE_INFINITY;
+  }
+
+  /** Returns whether a new head needs the next transmission to take over a head's share. */
+  boolean hasDeficit() {
+    return deficitBytes >= 0;
   }
 
   /** Returns whether more bytes would only queue in the tower, ahead of the next key layer. */

@@ -35,7 +35,21 @@ final class Striper {
    */
   private static final long MAX_DELAY_US = 1_800_000;
 
-  private record SentShare(Head head, long sentAtUs, Share share) {}
+  /** A transmission is delayed by at most this to give a new head its share. */
+  private static final long MAX_DEFICIT_DELAY_US = 200_000;
+
+  private static final class SentShare {
+    final Head head;
+    final long sentAtUs;
+    final Share share;
+    boolean copied;
+
+    SentShare(Head head, long sentAtUs, Share share) {
+      this.head = head;
+      this.sentAtUs = sentAtUs;
+      this.share = share;
+    }
+  }
 
   private record SentRecord(Head head, long sentAtUs, SignedRecord record, int broadcastCount) {}
 
@@ -196,8 +210,11 @@ final class Striper {
               estimateStartUs(nowUs, candidates.get(index), airtimeUs, kilobits, typicalKbps);
         }
       }
-      int earliest = findMinimumIndex(startsUs, candidates.size());
+      int earliest = selectIndex(startsUs, candidates);
       HeadLink link = candidates.get(earliest);
+      for (HeadLink candidate : candidates) {
+        candidate.updateDeficit(nowUs, link, (end - start) * symbolBytes, candidates.size());
+      }
       link.bookTransmission(
           nowUs, end - start, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
       startsUs[earliest] = estimateStartUs(nowUs, link, airtimeUs, kilobits, typicalKbps);
@@ -230,13 +247,18 @@ final class Striper {
         : link.getStartUs(nowUs, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
   }
 
-  /** Returns the index of the first minimum among the first {@code count} of {@code values}. */
-  private static int findMinimumIndex(long[] values, int count) {
-    int minimumIndex = 0;
-    for (int index = 1; index < count; index++) {
-      minimumIndex = values[index] < values[minimumIndex] ? index : minimumIndex;
+  /** Returns the index of the candidate that starts first, unless a new one soon after has a deficit. */
+  private static int selectIndex(long[] startsUs, List<HeadLink> candidates) {
+    int bestIndex = 0;
+    long bestUs = Long.MAX_VALUE;
+    for (int index = 0; index < candidates.size(); index++) {
+      long startUs = startsUs[index] - (candidates.get(index).hasDeficit() ? MAX_DEFICIT_DELAY_US : 0);
+      if (startUs < bestUs) {
+        bestIndex = index;
+        bestUs = startUs;
+      }
     }
-    return minimumIndex;
+    return bestIndex;
   }
 
   private static List<HeadLink> sortByNextTurn(long nowUs, List<HeadLink> senders) {
@@ -255,8 +277,6 @@ final class Striper {
       downlink.sendRecord(link.head.session, share.entry().record, share.broadcastCount());
     }
     if (quota > 0) {
-      List<byte[]> symbols = new ArrayList<>(share.symbols().size());
-      share.symbols().forEach(symbol -> symbols.add(symbol.get()));
       downlink.sendStripe(
           link.head.session,
           new DownlinkMessage.Stripe(
@@ -265,7 +285,7 @@ final class Striper {
               share.purpose() != Share.Purpose.REPLAY,
               share.purpose() == Share.Purpose.OPTIONAL,
               quota,
-              symbols));
+              encodeSymbols(share)));
     }
     if (!share.symbols().isEmpty()) {
       window.addTransfer(nowUs, link.head.session, share.getSuppliedBytes());
@@ -274,6 +294,29 @@ final class Striper {
       history.addLast(new SentShare(link.head, nowUs, share));
       while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
         history.removeFirst();
+      }
+    }
+  }
+
+  private static List<byte[]> encodeSymbols(Share share) {
+    List<byte[]> symbols = new ArrayList<>(share.symbols().size());
+    share.symbols().forEach(symbol -> symbols.add(symbol.get()));
+    return symbols;
+  }
+
+  /** Sends the live symbols that {@code head} has not transmitted to {@code receiver} too. */
+  void copyShares(long nowUs, Head head, Session receiver) {
+    for (SentShare sent : history) {
+      Share share = sent.share;
+      if (sent.head == head
+          && !sent.copied
+          && sent.sentAtUs >= Math.max(head.transmittedUpToUs, nowUs - HISTORY_US)
+          && !share.symbols().isEmpty()) {
+        sent.copied = true;
+        downlink.sendRecord(receiver, share.entry().record, 0);
+        downlink.sendStripe(
+            receiver,
+            new DownlinkMessage.Stripe(share.entry().info.id(), nowUs, true, 0, encodeSymbols(share)));
       }
     }
   }

@@ -94,4 +94,15 @@ class DownloaderBudgetTest {
     budget.endDownload(2 * ENDED_AT_US, HEAD_ID);
     assertThat(isSlotFree(3 * ENDED_AT_US)).isTrue();
   }
+
+  @Test
+  void shouldAdmitReplacementBesideAbandonedDownloadWithinTotalLimit() {
+    budget.setTotalLimit(3);
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    assertThat(budget.canAdmitReplacement(OTHER_ID)).isFalse();
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
+    assertThat(budget.canAdmitReplacement(OTHER_ID)).isTrue();
+    budget.setTotalLimit(2);
+    assertThat(budget.canAdmitReplacement(OTHER_ID)).isFalse();
+  }
 }
