@@ -352,6 +352,7 @@ final class HeadMonitor {
       trial.addInterval(intervalShare * meanPeerBytes, intervalShare * referenceBytes, sourceRatio);
       if (trial.isBehind() || trial.isOver(context.getNowUs())) {
         endTrial(trial, vacancy);
+        pollRole(trial.phone); // It may have been dismissed during its trial.
       }
     }
     vacancies.forEachCluster(clocks::takeSample);

@@ -282,6 +282,20 @@ class FailoverMeasurementTest extends HarnessFixture {
   }
 
   @Test
+  void deputyThatWasDismissedDuringItsTrial_canStartAgain() throws IOException {
+    startRun(HEAD_CRASH);
+    startAppointedHead(4, 0, 1000);
+    transmitAsHead(6.6, 1, 1000);
+    stopTransmitting(6.9, 1);
+    driver.heads.remove(Integer.valueOf(1));
+    advanceTo(7.8);
+    harness.onPhoneOutput(new PhoneOutput.Takeover(7_800_000, 1, 0));
+    transmitAsHead(7.8, 1, 1000);
+
+    assertThat(finishRun().getNumber("failover_max_ms")).isCloseTo(800, within(1.0));
+  }
+
+  @Test
   void towerCollapse_doesNotStopTheClock() throws IOException {
     startRun(HEAD_CRASH.replace("'count'", "'clusters': [0], 'count'"), "layout.0.phones=15");
     startAppointedHead(4, 0, 1000);
