@@ -71,7 +71,9 @@ public final class Harness implements TransmitListener, Closeable {
     fans = new Fans(context, cameras);
     transmissions = new RecentTransmissions(context.phones.size());
     ClusterCoverage coverage = new ClusterCoverage(context);
-    headMonitor = new HeadMonitor(context, coverage, transmissions, new WatchedVideo(coverage, fans, cameras));
+    headMonitor =
+        new HeadMonitor(
+            context, coverage, transmissions, new WatchedVideo(coverage, fans, cameras));
     NodeController controller = new NodeController(context, options, fans, cameras, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {

@@ -79,7 +79,7 @@ final class HeadMonitor {
       ClusterCoverage coverage,
       RecentTransmissions transmissions,
       WatchedVideo video) {
- this.video = video;
+    this.video = video;
     this.context = context;
     this.coverage = coverage;
     this.transmissions = transmissions;
@@ -296,7 +296,11 @@ final class HeadMonitor {
     HeadTerm term = terms.get(phone.index);
     long startUs = term == null ? 0 : term.trial.startUs;
     vacancies.addVacancy(
-        new Vacancy(loss, transmissions.getBytesPerUs(phone.index, startUs, timeUs), video.getBytesPerUs(cluster, RecentTransmissions.RETENTION_US), isOutOfRange));
+        new Vacancy(
+            loss,
+            transmissions.getBytesPerUs(phone.index, startUs, timeUs),
+            video.getBytesPerUs(cluster, RecentTransmissions.RETENTION_US),
+            isOutOfRange));
     context.getClusterPhones(cluster).stream()
         .filter(other -> other != phone)
         .forEach(other -> pollRole(other.index));
@@ -345,7 +349,9 @@ final class HeadMonitor {
       double referenceBytes = ShareTrial.getDefaultReferenceBytes(meanPeerBytes);
       double sourceRatio = 1;
       if (vacancy != null) {
-        sourceRatio = vacancy.getSourceRatio(video.getBytesPerUs(trial.cluster, CameraFeed.ACTIVITY_TIMEOUT_US));
+        sourceRatio =
+            vacancy.getSourceRatio(
+                video.getBytesPerUs(trial.cluster, CameraFeed.ACTIVITY_TIMEOUT_US));
         referenceBytes =
             clocks.hasVideoToSend(trial.cluster) ? vacancy.bytesPerUs * UPDATE_INTERVAL_US : 0;
       }

@@ -5,7 +5,8 @@ package org.gareplay.emulator.harness;
  * moment of the next second, its bytes since that frame must reach a quarter of a reference: what
  * the venue's established heads sent on average, limited to between a quarter of and all that the
  * replaced head would have sent. The lower limit exposes test frames while all heads are silent;
- * the margins allow for a fall to the key layer or a lower rendition. It falls with the source's bitrate below a quarter, because only repeated frames could then reach it. See
+ * the margins allow for a fall to the key layer or a lower rendition. It falls with the source's
+ * bitrate below a quarter, because only repeated frames could then reach it. See
  * journal/failover-clock.md.
  */
 final class ShareTrial {
@@ -53,15 +54,15 @@ final class ShareTrial {
    * @param predecessorIntervalBytes what the replaced head would have sent at its earlier rate
    * @param sourceRatio the source's bitrate relative to that before the fault
    */
-  void addInterval(double meanPeerIntervalBytes, double predecessorIntervalBytes, double sourceRatio) {
+  void addInterval(
+      double meanPeerIntervalBytes, double predecessorIntervalBytes, double sourceRatio) {
     minReferenceBytes += Math.min(MIN_SHARE, sourceRatio) * predecessorIntervalBytes;
     meanPeerBytes += meanPeerIntervalBytes;
     predecessorBytes += predecessorIntervalBytes;
   }
 
   boolean isBehind() {
-    double referenceBytes =
-        Math.max(minReferenceBytes, Math.min(predecessorBytes, meanPeerBytes));
+    double referenceBytes = Math.max(minReferenceBytes, Math.min(predecessorBytes, meanPeerBytes));
     return byteCount < MIN_SHARE * referenceBytes;
   }
 

@@ -39,8 +39,12 @@ final class Vacancies {
     boolean isClockRunning = true;
     long filledAtUs = Long.MAX_VALUE;
 
-    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs, double sourceBytesPerUs, boolean isOutOfRange) {
- this.sourceBytesPerUs = sourceBytesPerUs;
+    Vacancy(
+        HistoryEvent.HeadLost loss,
+        double bytesPerUs,
+        double sourceBytesPerUs,
+        boolean isOutOfRange) {
+      this.sourceBytesPerUs = sourceBytesPerUs;
       this.loss = loss;
       this.isOutOfRange = isOutOfRange;
       this.bytesPerUs = bytesPerUs;

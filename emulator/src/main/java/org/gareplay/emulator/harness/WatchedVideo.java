@@ -10,7 +10,10 @@ record WatchedVideo(ClusterCoverage coverage, Fans fans, Map<String, CameraFeed>
     return camera != null && camera.isActive();
   }
 
-  /** Returns the captured rate of the streams that a cluster watches, over the last {@code windowUs}. */
+  /**
+   * Returns the captured rate of the streams that a cluster watches, over the last {@code
+   * windowUs}.
+   */
   double getBytesPerUs(int cluster, long windowUs) {
     return coverage.getMembers(cluster).stream()
         .map(phone -> cameras.get(fans.getFan(phone.index).getOnlineStream()))

@@ -182,7 +182,9 @@ class FailoverMeasurementTest extends HarnessFixture {
     assertThat(finishRun().getNumber("failover_max_ms")).isNaN();
   }
 
-  /** The lost head sent 100 kB/s. A frame of 250 bytes every 100 ms is below a sixteenth of that. */
+  /**
+   * The lost head sent 100 kB/s. A frame of 250 bytes every 100 ms is below a sixteenth of that.
+   */
   @ParameterizedTest
   @CsvSource({
     "1, 250, false", // The scene is unchanged.
@@ -211,7 +213,9 @@ class FailoverMeasurementTest extends HarnessFixture {
 
   /** Changes the bitrate from the group of pictures at 6 s on. */
   private static String createSceneChange(double sizeFactor) {
-    return "{'at_s': 5.9, 'action': 'set', 'values': {'streams.0.size_factor': " + sizeFactor + "}}";
+    return "{'at_s': 5.9, 'action': 'set', 'values': {'streams.0.size_factor': "
+        + sizeFactor
+        + "}}";
   }
 
   private void transmitEvery100Ms(double startS, int phone, int symbolBytes) {

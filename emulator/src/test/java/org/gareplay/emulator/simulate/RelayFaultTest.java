@@ -71,7 +71,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("The slow heads' links pass for the tower's capacity")
   void threeHeadsWithBlockedDownlinks_costNoMotionOnceReplaced() throws IOException {
     assertThat(blockThreeDownlinks().getMotionShareFrom(12)).isGreaterThan(0.99);
   }

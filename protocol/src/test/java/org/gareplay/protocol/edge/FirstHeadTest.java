@@ -5,8 +5,8 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -42,7 +42,8 @@ class FirstHeadTest {
     edge.setCapacity(TestNetwork.RADIO, 100, 2);
     network.origin.format = new StreamFormat(200, 200, List.of(4000));
     network.origin.publishDirectory(false);
-    network.repeatTask(200_000, () -> network.origin.publishSegment(network.origin.captureSegment()));
+    network.repeatTask(
+        200_000, () -> network.origin.publishSegment(network.origin.captureSegment()));
     network.enrolMembers(8);
     network.runFor(4 * SECOND_US);
     assertThat(edge.getCounter("direct_downloads")).isPositive();

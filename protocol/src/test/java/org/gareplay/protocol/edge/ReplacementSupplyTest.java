@@ -1,7 +1,5 @@
 package org.gareplay.protocol.edge;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -14,6 +12,8 @@ import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the tower sends when heads are lost, or do not confirm their stripes. */
 class ReplacementSupplyTest {
@@ -73,11 +73,18 @@ class ReplacementSupplyTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void shouldGiveNewHeadAShareOfAQuietScene(int position) {
-    network.repeatTask(100_000, () -> network.origin.publishSegment(network.origin.captureSegment(TestOrigin.LIVE_ID, 400, false)));
+    network.repeatTask(
+        100_000,
+        () ->
+            network.origin.publishSegment(
+                network.origin.captureSegment(TestOrigin.LIVE_ID, 400, false)));
     heads.get(position).running = false;
     network.runUntil(() -> network.listHeads().size() == 5, SECOND_US);
     TestPhone successor =
-        network.listHeads().stream().filter(phone -> !heads.contains(phone)).findFirst().orElseThrow();
+        network.listHeads().stream()
+            .filter(phone -> !heads.contains(phone))
+            .findFirst()
+            .orElseThrow();
     network.phones.forEach(TestPhone::clearTraffic);
     network.runFor(SECOND_US);
 

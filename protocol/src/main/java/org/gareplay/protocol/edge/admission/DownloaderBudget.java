@@ -103,9 +103,12 @@ public final class DownloaderBudget {
    */
   public boolean canAdmitReplacement(int phoneId) {
     long abandonedCount =
-        slotsByPhoneId.values().stream().filter(slot -> slot.answerDueUs != Times.FOREVER_US).count();
+        slotsByPhoneId.values().stream()
+            .filter(slot -> slot.answerDueUs != Times.FOREVER_US)
+            .count();
     return abandonedCount > 0
-        && fitsLimit(phoneId, Math.min(limit + abandonedCount, totalLimit * (1 - RESERVED_SHARE / 2)));
+        && fitsLimit(
+            phoneId, Math.min(limit + abandonedCount, totalLimit * (1 - RESERVED_SHARE / 2)));
   }
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
@@ -124,7 +127,11 @@ public final class DownloaderBudget {
   }
 
   private boolean fitsBesideFirstHeads(int phoneId, double slotCount) {
-    return fitsLimit(phoneId, unsuppliedClusterCount == 0 ? slotCount : Math.min(slotCount, totalLimit - unsuppliedClusterCount));
+    return fitsLimit(
+        phoneId,
+        unsuppliedClusterCount == 0
+            ? slotCount
+            : Math.min(slotCount, totalLimit - unsuppliedClusterCount));
   }
 
   /** Sets how many clusters wait for the slot of a first head. Other downloads leave those free. */

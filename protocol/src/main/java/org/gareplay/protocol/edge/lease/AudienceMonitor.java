@@ -1,10 +1,10 @@
 package org.gareplay.protocol.edge.lease;
 
-import org.gareplay.protocol.edge.session.TokenBucket;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 
 import java.util.List;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;

@@ -1,12 +1,12 @@
 package org.gareplay.protocol.edge.lease;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+import org.jspecify.annotations.Nullable;
 
 /** The holder of a lease, and its progress with the stripes that it is sent. */
 public final class Head {
@@ -71,7 +71,9 @@ public final class Head {
     countedSymbolCount = session.getRelayedSymbolCount();
   }
 
-  /** Returns whether it was appointed, or has resumed after a silence, within {@code durationUs}. */
+  /**
+   * Returns whether it was appointed, or has resumed after a silence, within {@code durationUs}.
+   */
   public boolean hasStartedWithin(long nowUs, long durationUs) {
     return nowUs - Math.max(appointedAtUs, activeSinceUs) < durationUs;
   }

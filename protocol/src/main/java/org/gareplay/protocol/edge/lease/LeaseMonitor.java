@@ -1,8 +1,8 @@
 package org.gareplay.protocol.edge.lease;
 
-import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.Arrays;
 import java.util.List;

@@ -203,7 +203,8 @@ final class LeaseTable {
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.
     return !lease.getHolder().session.isVisitor()
         && (lease.getState() == State.ACTIVE
-            ? downloaders.canAdmitWithMargin(lease.getHolderId()) || downloaders.canAdmitReplacement(lease.getHolderId())
+            ? downloaders.canAdmitWithMargin(lease.getHolderId())
+                || downloaders.canAdmitReplacement(lease.getHolderId())
             : downloaders.canAdmitOptional(lease.getHolderId()));
   }
 }

@@ -174,11 +174,14 @@ final class HeadLink {
     return nowUs - turnsFreeAtUs > FailoverBudget.LIMIT_US;
   }
 
-  /** Notes that one of {@code headCount} heads, {@code booked}, was given {@code byteCount} bytes. */
+  /**
+   * Notes that one of {@code headCount} heads, {@code booked}, was given {@code byteCount} bytes.
+   */
   void updateDeficit(long nowUs, HeadLink booked, int byteCount, int headCount) {
     deficitBytes =
         head.hasStartedWithin(nowUs, START_US)
-            ? Math.max(-byteCount, deficitBytes + byteCount * (0.5 / headCount - (booked == this ? 1 : 0)))
+            ? Math.max(
+                -byteCount, deficitBytes + byteCount * (0.5 / headCount - (booked == this ? 1 : 0)))
             : Double.NEGATIVE_INFINITY;
   }
 

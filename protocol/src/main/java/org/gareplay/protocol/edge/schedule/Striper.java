@@ -247,12 +247,16 @@ final class Striper {
         : link.getStartUs(nowUs, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
   }
 
-  /** Returns the index of the candidate that starts first, unless a new one soon after has a deficit. */
+  /**
+   * Returns the index of the candidate that starts first, unless a new one soon after has a
+   * deficit.
+   */
   private static int selectIndex(long[] startsUs, List<HeadLink> candidates) {
     int bestIndex = 0;
     long bestUs = Long.MAX_VALUE;
     for (int index = 0; index < candidates.size(); index++) {
-      long startUs = startsUs[index] - (candidates.get(index).hasDeficit() ? MAX_DEFICIT_DELAY_US : 0);
+      long startUs =
+          startsUs[index] - (candidates.get(index).hasDeficit() ? MAX_DEFICIT_DELAY_US : 0);
       if (startUs < bestUs) {
         bestIndex = index;
         bestUs = startUs;
@@ -316,7 +320,8 @@ final class Striper {
         downlink.sendRecord(receiver, share.entry().record, 0);
         downlink.sendStripe(
             receiver,
-            new DownlinkMessage.Stripe(share.entry().info.id(), nowUs, true, 0, encodeSymbols(share)));
+            new DownlinkMessage.Stripe(
+                share.entry().info.id(), nowUs, true, 0, encodeSymbols(share)));
       }
     }
   }

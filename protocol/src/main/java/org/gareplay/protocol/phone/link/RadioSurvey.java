@@ -1,10 +1,10 @@
 package org.gareplay.protocol.phone.link;
 
-import java.util.Objects;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.Frame;
@@ -155,7 +155,8 @@ public final class RadioSurvey {
    */
   private boolean isAsNear(int block, Mean ownLossDb) {
     return measured
-        && Objects.requireNonNull(lossDbByBlock.get(block)).value < ownLossDb.value + DISPLACEMENT_DB / 2;
+        && Objects.requireNonNull(lossDbByBlock.get(block)).value
+            < ownLossDb.value + DISPLACEMENT_DB / 2;
   }
 
   /** Returns the other block that is heard best if the map cannot explain that, else the own. */

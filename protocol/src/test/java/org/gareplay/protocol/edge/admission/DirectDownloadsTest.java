@@ -131,7 +131,9 @@ class DirectDownloadsTest {
     Session session = TestHeads.createSession(0);
     downloaders.beginDownload(session.phoneId);
     downloaders.setLimits(10, 10);
-    storeClip(4).forEach(segment -> downloads.addRequest(nowUs, session, createRequest(segment, 1, 0xffff)));
+    storeClip(4)
+        .forEach(
+            segment -> downloads.addRequest(nowUs, session, createRequest(segment, 1, 0xffff)));
     for (long elapsedUs = 0; elapsedUs < SECOND_US; elapsedUs += TICK_US) {
       downloads.serveRequests(nowUs + elapsedUs, false);
     }

@@ -27,7 +27,8 @@ public final class TestHeads {
   /** Confirms the messages that the edge sent up to {@code edgeTimeUs}. */
   public static void confirmMessages(long nowUs, Session session, long edgeTimeUs) {
     session.onHeartbeat(
-        nowUs, new UplinkMessage.Heartbeat(0, nowUs, edgeTimeUs, 0, 0, -1, 0, List.of(), List.of(), null));
+        nowUs,
+        new UplinkMessage.Heartbeat(0, nowUs, edgeTimeUs, 0, 0, -1, 0, List.of(), List.of(), null));
   }
 
   /** Returns a head that was appointed at time 0, and whose shortest round trip is 50 ms. */
