@@ -1,6 +1,10 @@
 package org.gareplay.emulator.harness;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The appointments and removals of heads that edges and phones report. */
@@ -16,15 +20,16 @@ final class HeadRoles {
   private final RunContext context;
   private final long[] removedAtUs;
 
-  /** Appointments minus removals of each phone; two edges can appoint it at the same time. */
-  private final int[] appointmentCounts;
+  /**
+   * By phone, the times of its appointments that no removal has ended; two edges can appoint it.
+   */
+  private final Map<Integer, Deque<Long>> appointmentTimesUs = new HashMap<>();
 
   private final long[] degradedUntilUs;
 
   HeadRoles(RunContext context) {
     this.context = context;
     removedAtUs = new long[context.phones.size()];
-    appointmentCounts = new int[context.phones.size()];
     Arrays.fill(removedAtUs, NEVER_US);
     degradedUntilUs = removedAtUs.clone();
   }
@@ -46,7 +51,7 @@ final class HeadRoles {
   }
 
   boolean isRemoved(int phone) {
-    return removedAtUs[phone] != NEVER_US && appointmentCounts[phone] == 0;
+    return removedAtUs[phone] != NEVER_US && getAppointmentTimesUs(phone).isEmpty();
   }
 
   /** Returns whether nothing has justified the replacement of a head at {@code timeUs}. */
@@ -62,7 +67,11 @@ final class HeadRoles {
   }
 
   void onAppointed(int phone) {
-    appointmentCounts[phone]++;
+    getAppointmentTimesUs(phone).add(context.getNowUs());
+  }
+
+  private Deque<Long> getAppointmentTimesUs(int phone) {
+    return appointmentTimesUs.computeIfAbsent(phone, key -> new ArrayDeque<>());
   }
 
   /** A takeover starts a term that no earlier removal applies to. */
@@ -70,8 +79,18 @@ final class HeadRoles {
     removedAtUs[phone] = NEVER_US;
   }
 
-  void onRemoved(long timeUs, int phone) {
-    appointmentCounts[phone] = Math.max(0, appointmentCounts[phone] - 1);
+  /** An unplanned removal also ends the appointments that every edge has lost in a crash. */
+  void onRemoved(long timeUs, int phone, boolean planned) {
+    Deque<Long> timesUs = getAppointmentTimesUs(phone);
+    timesUs.pollLast();
+    if (!planned) {
+      int cluster = context.getCurrentCluster(context.phones.get(phone));
+      timesUs.removeIf(
+          appointedAtUs ->
+              context.getClusterEdges(cluster).stream()
+                  .allMatch(
+                      edge -> appointedAtUs < edge.crashedAtUs && edge.crashedAtUs <= timeUs));
+    }
     removedAtUs[phone] = timeUs;
   }
 }

@@ -85,6 +85,23 @@ class FailoverMeasurementTest extends HarnessFixture {
     assertThat(listLostHeads()).containsExactly(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 0", "', \"count\": 1', 1"})
+  void removedHead_isLostOnlyIfItsEarlierAppointmentCanHaveSurvived(String count, int lossCount)
+      throws IOException {
+    startRun(
+        "{'at_s': 4, 'duration_s': 1, 'action': 'crash', 'target': {'role': 'edge'" + count + "}}");
+    startAppointedHead(3, 0, 100);
+    advanceTo(5.5);
+    harness.onHeadAppointed(0);
+    removeHead(6, 0);
+    advanceTo(6.9);
+    harness.applyAction(List.of(NodeId.ofPhone(0)), new Action.Crash(false, true), 6_900_000);
+
+    finishRun();
+    assertThat(listLostHeads()).hasSize(lossCount);
+  }
+
   @Test
   void headRemovedBetweenFaultAndDetection_isLost() throws IOException {
     startRun("");
