@@ -22,26 +22,29 @@ import org.gareplay.player.http.Router;
  */
 final class OriginProxy implements AutoCloseable {
   private static final String PREFIX = "/api/origin/";
-  private static final Timeout RESPONSE_TIMEOUT = Timeout.ofSeconds(30);
+  static final Timeout RESPONSE_TIMEOUT = Timeout.ofSeconds(30);
 
   /** Leaves time to reach another replica before the origin ends a feed after 15 s without data. */
   private static final Timeout FEED_TIMEOUT = Timeout.ofSeconds(5);
 
-  /** Covers the queue for transcoding. */
-  private static final Timeout UPLOAD_TIMEOUT = Timeout.ofMinutes(30);
-
   private final List<ConnectionPool> replicas = new ArrayList<>();
   private final String ticketToken;
+  private final Timeout responseTimeout;
   private volatile int preferredIndex;
 
   OriginProxy(List<URI> originApis, String ticketToken, ConnectionPool.Connector connector) {
+    this(originApis, ticketToken, connector, RESPONSE_TIMEOUT);
+  }
+
+  OriginProxy(List<URI> originApis, String ticketToken, ConnectionPool.Connector connector, Timeout responseTimeout) {
+    this.responseTimeout = responseTimeout;
     this.ticketToken = ticketToken;
     originApis.forEach(api -> replicas.add(new ConnectionPool(api, connector)));
   }
 
   void addRoutes(Router router) {
     Router.Handler forward =
-        exchange -> forwardRequest(exchange, RESPONSE_TIMEOUT, /* upload= */ false);
+        exchange -> forwardRequest(exchange, responseTimeout, /* upload= */ false);
     router.addRoute("POST " + PREFIX + "clips", forward);
     router.addRoute("GET " + PREFIX + "clips/*", forward);
     router.addRoute("GET " + PREFIX + "clips/*/thumbnail", forward);
@@ -55,7 +58,7 @@ final class OriginProxy implements AutoCloseable {
 
     UploadResults results = new UploadResults();
     Router.Handler forwardUpload =
-        exchange -> forwardRequest(exchange, UPLOAD_TIMEOUT, /* upload= */ true);
+        exchange -> forwardRequest(exchange, responseTimeout, /* upload= */ true);
     router.addRoute(
         "POST " + PREFIX + "uploads", exchange -> results.recordUpload(exchange, forwardUpload));
     router.addRoute("GET /api/uploads/*", results::sendResult);
@@ -88,7 +91,11 @@ final class OriginProxy implements AutoCloseable {
       }
       request.setEntity(incoming.getEntity());
       try {
-        ClassicHttpResponse response = replicas.get(index).executeRequest(request, timeout);
+        ConnectionPool replica = replicas.get(index);
+        ClassicHttpResponse response =
+            upload
+                ? replica.executeRequest(request, timeout, new UploadWatchdog(replica, timeout)::shouldKeepWaiting)
+                : replica.executeRequest(request, timeout);
         copyResponse(response, exchange.getResponse());
         if (response.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {
           preferredIndex = index + 1;

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
@@ -39,13 +40,18 @@ class OriginProxyTest {
   private LocalServer server;
 
   @BeforeEach
-  void startProxy() throws IOException {
+  void startOrigin() throws IOException {
     origin = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    startProxy(OriginProxy.RESPONSE_TIMEOUT);
+  }
+
+  private void startProxy(org.apache.hc.core5.util.Timeout responseTimeout) throws IOException {
     proxy =
         new OriginProxy(
             List.of(URI.create("http://127.0.0.1:" + origin.getLocalPort())),
             "token",
-            new OriginConnector(TowerNetwork.DEFAULT, null));
+            new OriginConnector(TowerNetwork.DEFAULT, null),
+            responseTimeout);
     Router router = new Router();
     proxy.addRoutes(router);
     server = new LocalServer("127.0.0.1", 0, router);
@@ -120,6 +126,34 @@ class OriginProxyTest {
                   pool.executeRequest(
                       request, org.apache.hc.core5.util.Timeout.ofMilliseconds(100)));
     }
+  }
+
+  @Test
+  void uploadToHungOriginFails() throws Exception {
+    restartProxyWithShortTimeout();
+
+    assertThat(sendPost("uploads", 0).get(10, TimeUnit.SECONDS).statusCode()).isEqualTo(502);
+  }
+
+  @Test
+  void uploadWaitsWhileOriginIsHealthyOrFailsOnlyOneHealthCheckInARow() throws Exception {
+    restartProxyWithShortTimeout();
+    var upload = sendPost("uploads", 0);
+    try (Socket connection = origin.accept()) {
+      for (int status : List.of(503, 200, 503, 200)) {
+        try (Socket healthCheck = origin.accept()) {
+          assertThat(answerRequest(healthCheck, status)).contains("GET /healthz HTTP/1.1");
+        }
+      }
+      answerRequest(connection, 201);
+      assertThat(upload.get().statusCode()).isEqualTo(201);
+    }
+  }
+
+  private void restartProxyWithShortTimeout() throws IOException {
+    server.close();
+    proxy.close();
+    startProxy(org.apache.hc.core5.util.Timeout.ofMilliseconds(500));
   }
 
   private CompletableFuture<HttpResponse<Void>> sendPost(String resource, int bodyBytes) {

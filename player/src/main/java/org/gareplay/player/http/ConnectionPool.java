@@ -2,6 +2,7 @@ package org.gareplay.player.http;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -51,7 +53,29 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   /** Closing {@code tcpSocket} never blocks, unlike closing the TLS layer. */
-  private record Connection(Socket tcpSocket, DefaultBHttpClientConnection http) {}
+  private record Connection(Socket tcpSocket, HttpConnection http) {}
+
+  /** Resumes the wait for a response after a timeout, as long as {@code keepWaiting} holds. */
+  private static final class HttpConnection extends DefaultBHttpClientConnection {
+    private BooleanSupplier keepWaiting = () -> false;
+
+    HttpConnection() {
+      super(Http1Config.DEFAULT);
+    }
+
+    @Override
+    public ClassicHttpResponse receiveResponseHeader() throws HttpException, IOException {
+      while (true) {
+        try {
+          return super.receiveResponseHeader();
+        } catch (SocketTimeoutException e) {
+          if (!keepWaiting.getAsBoolean()) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
 
   private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
   private static final HttpProcessor PROCESSOR =
@@ -81,7 +105,14 @@ public final class ConnectionPool implements AutoCloseable {
    */
   public ClassicHttpResponse executeRequest(ClassicHttpRequest request, Timeout timeout)
       throws IOException {
+    return executeRequest(request, timeout, () -> false);
+  }
+
+  /** Waits another {@code timeout} for the response each time {@code keepWaiting} returns true. */
+  public ClassicHttpResponse executeRequest(
+      ClassicHttpRequest request, Timeout timeout, BooleanSupplier keepWaiting) throws IOException {
     Connection connection = acquireConnection();
+    connection.http.keepWaiting = keepWaiting;
     boolean reusable = false;
     try {
       request.setAuthority(new URIAuthority(server.getHost(), server.getPort()));
@@ -125,7 +156,7 @@ public final class ConnectionPool implements AutoCloseable {
       releaseConnection(idle, false);
     }
     Connection connection =
-        new Connection(new Socket(), new DefaultBHttpClientConnection(Http1Config.DEFAULT));
+        new Connection(new Socket(), new HttpConnection());
     try {
       registerSocket(connection.tcpSocket);
       connection.http.bind(connector.connectSocket(connection.tcpSocket, server));
