@@ -3,6 +3,7 @@ package org.gareplay.server.origin;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.server.origin.CommandResult.Status;
 
@@ -31,8 +32,17 @@ final class CutPlanner {
           cutter.selectBefore(
               cutter.getRecentEndMs(), ((Command.CutRecentClip) command).durationMs());
     }
-    String name = command.name().isEmpty() ? deriveName(cutter, content) : command.name();
+    boolean unnamed = command.name().isEmpty();
+    String name =
+        unnamed ? deriveName(cutter, content, clip -> clip.content().equals(content)) : command.name();
     Clip existing = state.getCatalogue().findClip(name);
+    // A client that repeats a request must not undo a withdrawal.
+    if (unnamed && existing != null && existing.state() == Clip.State.WITHDRAWN) {
+      throw new CommandException(
+          Status.CONFLICT,
+          "a replay of exactly this range was withdrawn; to publish it again, cut it with another"
+              + " in or out point, or with a name");
+    }
     if (existing == null
         || existing.state() != Clip.State.PUBLISHED
         || !existing.content().equals(content)) {
@@ -85,7 +95,7 @@ final class CutPlanner {
     }
     return merged != null
         ? merged
-        : createClip(cutter, deriveName(cutter, content), "", Clip.FANS, content);
+        : createClip(cutter, deriveName(cutter, content, clip -> false), "", Clip.FANS, content);
   }
 
   /**
@@ -110,14 +120,14 @@ final class CutPlanner {
     return startMs < endMs;
   }
 
-  /** Equal content yields an equal name, so that equal requests yield one clip. */
-  private String deriveName(ClipCutter cutter, Clip.Content content) {
+  /** Returns the first name for {@code content} that is free or belongs to a {@code reusable} clip. */
+  private String deriveName(ClipCutter cutter, Clip.Content content, Predicate<Clip> reusable) {
     String prefix =
         cutter.getStream().name() + "-" + content.getFirstNumber() + "-" + content.getLastNumber();
     for (int attempt = 1; ; attempt++) {
       String name = attempt == 1 ? prefix : prefix + "-" + attempt;
       Clip existing = state.getCatalogue().findClip(name);
-      if (existing == null || existing.content().equals(content)) {
+      if (existing == null || reusable.test(existing)) {
         return name;
       }
     }

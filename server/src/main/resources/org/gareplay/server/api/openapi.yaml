@@ -155,8 +155,9 @@ paths:
       summary: Publish up to 64 s of a live stream as a replay.
       description: >-
         Give either last_seconds, or first and last, or in_ms and out_ms. Without a name, equal
-        ranges yield the same clip. A fan may send only stream, a last_seconds of 10, and as last a
-        segment of the latest 60 s; the answer may be a longer clip that covers the range.
+        ranges yield the same clip, or 409 if it was withdrawn. A fan may send only stream, a
+        last_seconds of 10, and as last a segment of the latest 60 s; the answer may be a longer
+        clip that covers the range.
       security: [adminToken: [], ticketToken: []]
       requestBody:
         required: true

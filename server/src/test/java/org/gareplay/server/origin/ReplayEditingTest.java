@@ -126,6 +126,33 @@ class ReplayEditingTest {
   }
 
   @Test
+  void shouldExplainWhyARepeatedCutOfAWithdrawnRangeIsRefused() {
+    Command cut = new Command.CutInterval("", "", "live", 12_000, 16_000);
+    String name = announceClip(cut).name();
+    announceClip(new Command.ModerateClip(name, false));
+
+    assertThat(cluster.executeCommand(0, cut).message())
+        .contains("exactly this range was withdrawn", "in or out point")
+        .doesNotContain(name);
+    assertThat(announceClip(new Command.CutInterval("", "", "live", 12_000, 15_960)).withdrawn())
+        .isFalse();
+    assertThat(announceClip(new Command.CutInterval("goal", "", "live", 12_000, 16_000)).withdrawn())
+        .isFalse();
+  }
+
+  @Test
+  void shouldLetAFanCutAWithdrawnRangeThatPublishedReplaysShow() {
+    String name = announceClip(new Command.CutRecentClip("", "", "live", 10_000)).name();
+    announceClip(new Command.ModerateClip(name, false));
+    announceClip(new Command.CutInterval("start", "", "live", 5000, 14_000));
+    announceClip(new Command.CutRecentClip("end", "", "live", 7000));
+
+    ClipEntry entry = announceClip(new Command.CutForFan("live", -1));
+    assertThat(entry.rank()).isEqualTo(Rank.FAN);
+    assertThat(entry.name()).isNotEqualTo(name);
+  }
+
+  @Test
   void shouldRefuseAFansCutWhoseKeyFrameLiesInAWithdrawnMoment() {
     try (VirtualCluster longGroups =
         new VirtualCluster(1, 1, new StreamFormat(200, 2000, List.of(4000)))) {
