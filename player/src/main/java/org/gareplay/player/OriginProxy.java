@@ -36,7 +36,11 @@ final class OriginProxy implements AutoCloseable {
     this(originApis, ticketToken, connector, RESPONSE_TIMEOUT);
   }
 
-  OriginProxy(List<URI> originApis, String ticketToken, ConnectionPool.Connector connector, Timeout responseTimeout) {
+  OriginProxy(
+      List<URI> originApis,
+      String ticketToken,
+      ConnectionPool.Connector connector,
+      Timeout responseTimeout) {
     this.responseTimeout = responseTimeout;
     this.ticketToken = ticketToken;
     originApis.forEach(api -> replicas.add(new ConnectionPool(api, connector)));
@@ -94,7 +98,8 @@ final class OriginProxy implements AutoCloseable {
         ConnectionPool replica = replicas.get(index);
         ClassicHttpResponse response =
             upload
-                ? replica.executeRequest(request, timeout, new UploadWatchdog(replica, timeout)::shouldKeepWaiting)
+                ? replica.executeRequest(
+                    request, timeout, new UploadWatchdog(replica, timeout)::shouldKeepWaiting)
                 : replica.executeRequest(request, timeout);
         copyResponse(response, exchange.getResponse());
         if (response.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {

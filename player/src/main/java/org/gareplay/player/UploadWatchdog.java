@@ -36,7 +36,9 @@ final class UploadWatchdog {
 
   private boolean isReplicaHealthy() {
     try {
-      return replica.executeRequest(new BasicClassicHttpRequest("GET", "/healthz"), timeout).getCode()
+      return replica
+              .executeRequest(new BasicClassicHttpRequest("GET", "/healthz"), timeout)
+              .getCode()
           != HttpStatus.SC_SERVICE_UNAVAILABLE;
     } catch (IOException e) {
       return false;

@@ -155,8 +155,7 @@ public final class ConnectionPool implements AutoCloseable {
       }
       releaseConnection(idle, false);
     }
-    Connection connection =
-        new Connection(new Socket(), new HttpConnection());
+    Connection connection = new Connection(new Socket(), new HttpConnection());
     try {
       registerSocket(connection.tcpSocket);
       connection.http.bind(connector.connectSocket(connection.tcpSocket, server));

@@ -14,6 +14,7 @@ import org.gareplay.server.edge.Playback;
 import org.gareplay.server.edge.RecentActivity;
 import org.gareplay.server.edge.StreamHealth;
 import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.replication.ReplicaStatus;
 
 /** The conditions that need an operator's attention, and their descriptions. */
 final class ProblemRules {
@@ -88,6 +89,7 @@ final class ProblemRules {
     List<String> warnings = new ArrayList<>();
     warnings.addAll(
         listServerProblems("origin", status.origins(), ProblemRules::listOriginProblems));
+    warnings.addAll(listCutLinks(status.origins()));
     warnings.addAll(listServerProblems("edge", status.edges(), ProblemRules::listEdgeProblems));
     streams.forEach(stream -> warnings.addAll(listCameraProblems(stream)));
     status.origins().stream()
@@ -256,6 +258,29 @@ final class ProblemRules {
               + " segment file(s) are missing or corrupt; keep the other replicas' disks");
     }
     problems.addAll(listClockProblems(origin.clockSkewMs()));
+    return problems;
+  }
+
+  /** Omits the links of a replica that is lost or reports a problem, which has its own line. */
+  private static List<String> listCutLinks(List<DeploymentStatus.Node<OriginStatus>> origins) {
+    List<ReplicaStatus> replicas =
+        origins.stream()
+            .map(DeploymentStatus.Node::report)
+            .filter(Objects::nonNull)
+            .filter(origin -> origin.problem() == null)
+            .map(OriginStatus::replica)
+            .toList();
+    List<String> problems = new ArrayList<>();
+    for (ReplicaStatus receiver : replicas) {
+      for (ReplicaStatus sender : replicas) {
+        if (sender.replicaId() != receiver.replicaId()
+            && !receiver.reachablePeerIds().contains(sender.replicaId())) {
+          problems.add(
+              "origin %d: receives nothing from origin %d, so a failover may fail; check their link"
+                  .formatted(receiver.replicaId(), sender.replicaId()));
+        }
+      }
+    }
     return problems;
   }
 

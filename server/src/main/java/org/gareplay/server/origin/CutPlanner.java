@@ -34,7 +34,9 @@ final class CutPlanner {
     }
     boolean unnamed = command.name().isEmpty();
     String name =
-        unnamed ? deriveName(cutter, content, clip -> clip.content().equals(content)) : command.name();
+        unnamed
+            ? deriveName(cutter, content, clip -> clip.content().equals(content))
+            : command.name();
     Clip existing = state.getCatalogue().findClip(name);
     // A client that repeats a request must not undo a withdrawal.
     if (unnamed && existing != null && existing.state() == Clip.State.WITHDRAWN) {
@@ -120,7 +122,9 @@ final class CutPlanner {
     return startMs < endMs;
   }
 
-  /** Returns the first name for {@code content} that is free or belongs to a {@code reusable} clip. */
+  /**
+   * Returns the first name for {@code content} that is free or belongs to a {@code reusable} clip.
+   */
   private String deriveName(ClipCutter cutter, Clip.Content content, Predicate<Clip> reusable) {
     String prefix =
         cutter.getStream().name() + "-" + content.getFirstNumber() + "-" + content.getLastNumber();

@@ -136,7 +136,8 @@ class ReplayEditingTest {
         .doesNotContain(name);
     assertThat(announceClip(new Command.CutInterval("", "", "live", 12_000, 15_960)).withdrawn())
         .isFalse();
-    assertThat(announceClip(new Command.CutInterval("goal", "", "live", 12_000, 16_000)).withdrawn())
+    assertThat(
+            announceClip(new Command.CutInterval("goal", "", "live", 12_000, 16_000)).withdrawn())
         .isFalse();
   }
 

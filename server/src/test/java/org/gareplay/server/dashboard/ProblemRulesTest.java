@@ -1,0 +1,51 @@
+package org.gareplay.server.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.util.List;
+import org.gareplay.server.dashboard.DeploymentStatus.Node;
+import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.replication.ReplicaStatus;
+import org.junit.jupiter.api.Test;
+
+class ProblemRulesTest {
+  private static final URI URL = URI.create("http://127.0.0.1");
+
+  @Test
+  void shouldNameACutLinkBetweenRunningReplicas() {
+    assertThat(listWarnings(createOrigin(0, 1, 2), createOrigin(1, 0), createOrigin(2, 0)))
+        .containsExactly(
+            "origin 1: receives nothing from origin 2, so a failover may fail; check their link",
+            "origin 2: receives nothing from origin 1, so a failover may fail; check their link");
+  }
+
+  @Test
+  void shouldNameALinkThatIsCutInOneDirection() {
+    assertThat(listWarnings(createOrigin(0, 1, 2), createOrigin(1, 0, 2), createOrigin(2, 0)))
+        .singleElement()
+        .asString()
+        .startsWith("origin 2: receives nothing from origin 1");
+  }
+
+  @Test
+  void shouldNotBlameTheLinksOfALostReplica() {
+    assertThat(
+            listWarnings(
+                createOrigin(0, 1), createOrigin(1, 0), new Node<>(2, URL, null, "unreachable")))
+        .containsExactly("origin 2: unreachable");
+  }
+
+  private static List<String> listWarnings(
+      Node<OriginStatus> first, Node<OriginStatus> second, Node<OriginStatus> third) {
+    return ProblemRules.listWarnings(
+        new DeploymentStatus(List.of(first, second, third), List.of()), List.of(), List.of());
+  }
+
+  private static Node<OriginStatus> createOrigin(int id, Integer... reachablePeerIds) {
+    ReplicaStatus.Role role = id == 0 ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
+    ReplicaStatus replica =
+        new ReplicaStatus(id, role, 0, 1, 1, List.of(reachablePeerIds), 0, 0, 0);
+    return new Node<>(id, URL, new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of()), null);
+  }
+}
