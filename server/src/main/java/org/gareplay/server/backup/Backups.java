@@ -1,5 +1,6 @@
 package org.gareplay.server.backup;
 
+import java.util.Objects;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,6 +44,7 @@ public final class Backups {
    *
    * @param logSha256 reveals a truncated log, which a replica would accept as a torn write
    * @param partial whether acknowledged segments may be missing; false in a backup of 81c4eb3
+   * @param lastEntryAt the wall-clock time up to which the backup is whole; null for older releases
    */
   public record Summary(
       int replicaId,
@@ -50,7 +52,8 @@ public final class Backups {
       String matchId,
       int segmentCount,
       String logSha256,
-      boolean partial) {}
+      boolean partial,
+      @Nullable String lastEntryAt) {}
 
   private final byte[] signingKey;
   private final boolean partialAllowed;
@@ -133,8 +136,10 @@ public final class Backups {
     if (matches.stream().anyMatch(StoredMatch::isOutdated)) {
       return false;
     }
-    return matches.stream().anyMatch(StoredMatch::isComplete)
-        || matches.stream().map(match -> match.getConfig().replicaId()).distinct().count() > 1;
+    List<StoredMatch> current =
+        matches.stream().filter(match -> matches.stream().noneMatch(match::isSupersededBy)).toList();
+    return current.stream().anyMatch(StoredMatch::isComplete)
+        || current.stream().map(match -> match.getConfig().replicaId()).distinct().count() > 1;
   }
 
   public Summary verifyBackup(Path backup) throws IOException {
@@ -194,7 +199,8 @@ public final class Backups {
         formatMatchId(match),
         match.getState().getTotalSegmentCount(),
         computeLogHash(directory),
-        partial);
+        partial,
+        Objects.toString(match.findLastEntryTime(), null));
   }
 
   private static String formatMatchId(StoredMatch match) {

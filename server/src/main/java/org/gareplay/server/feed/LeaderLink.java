@@ -52,10 +52,15 @@ public final class LeaderLink {
         nowUs, clock.getWitnessUs(nowUs), needsRelay(nowUs, receiverId), receipt);
   }
 
-  public void onReply(long nowUs, int senderId, OriginMessage.LeaderReply reply) {
-    if (reply.receipt().supersedes(receipt)) {
-      receipt = reply.receipt();
+  /** Sends {@code next} with each heartbeat, unless the current receipt covers it. */
+  public void addReceipt(OriginMessage.CommitReceipt next) {
+    if (next.supersedes(receipt)) {
+      receipt = next;
     }
+  }
+
+  public void onReply(long nowUs, int senderId, OriginMessage.LeaderReply reply) {
+    addReceipt(reply.receipt());
     if (senderId == reply.leaderId()) {
       heardDirectlyAtUs = nowUs;
     } else if (!needsRelay(nowUs, senderId)) {

@@ -52,6 +52,7 @@ final class IngestService {
   private final CommitScheduler scheduler;
   private final FeedService feed;
   private final CommandService commands;
+  private final CommitReceipts receipts;
   private final Map<String, PublisherSession> sessionsByStream = new TreeMap<>();
   private final Map<Long, Candidate> candidatesById = new TreeMap<>();
 
@@ -61,7 +62,9 @@ final class IngestService {
       ClientTransport clients,
       EntryWriter entries,
       FeedService feed,
-      CommandService commands) {
+      CommandService commands,
+      CommitReceipts receipts) {
+    this.receipts = receipts;
     config = replica.config();
     context = replica.context();
     log = replica.log();
@@ -217,7 +220,7 @@ final class IngestService {
       clients.sendMessage(
           client,
           new OriginMessage.Acknowledgement(
-              index.getToken(segmentIndex), state.signManifests(segment).get(0)));
+              index.getToken(segmentIndex), state.signManifests(segment).get(0), receipts.issueReceipt()));
     }
     return true;
   }
@@ -443,7 +446,7 @@ final class IngestService {
       CompleteSegment oldest = session.replicating.peek();
       if (oldest != null && oldest.result().segment().getId().equals(published)) {
         session.replicating.remove();
-        clients.sendMessage(session.client, new OriginMessage.Acknowledgement(token, manifest));
+        clients.sendMessage(session.client, new OriginMessage.Acknowledgement(token, manifest, receipts.issueReceipt()));
       }
     }
     startReplication();

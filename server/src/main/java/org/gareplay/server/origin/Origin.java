@@ -77,7 +77,7 @@ public final class Origin {
     barrier = new ReadBarrier(replica, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
     carriedAccess = new CarriedAccessService(replica, commands);
-    ingest = new IngestService(replica, time, clients, entries, feed, commands);
+    ingest = new IngestService(replica, time, clients, entries, feed, commands, receipts);
     publications = new PublicationService(replica, time, entries, feed, ingest::onSegmentPublished);
   }
 

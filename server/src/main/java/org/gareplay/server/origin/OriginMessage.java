@@ -67,7 +67,7 @@ public sealed interface OriginMessage {
               Capture.readFrom(in),
               in.readBoolean(),
               readChunk(in));
-      case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class));
+      case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class), CommitReceipt.readFrom(in));
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
       case 6 ->
           new Subscription(
@@ -201,7 +201,7 @@ public sealed interface OriginMessage {
   record CommitReceipt(long matchId, int term, int index, int checksum, long mac) {
     public static final CommitReceipt NONE = new CommitReceipt(0, 0, 0, 0, 0);
 
-    static CommitReceipt readFrom(WireReader in) {
+    public static CommitReceipt readFrom(WireReader in) {
       return new CommitReceipt(
           in.readInt64(),
           in.readInt32(),
@@ -210,7 +210,7 @@ public sealed interface OriginMessage {
           in.readInt64());
     }
 
-    WireWriter writeTo(WireWriter writer) {
+    public WireWriter writeTo(WireWriter writer) {
       writer.writeInt64(matchId).writeInt32(term).writeInt32(index);
       return writer.writeInt32(checksum).writeInt64(mac);
     }
@@ -368,10 +368,10 @@ public sealed interface OriginMessage {
   }
 
   /** Confirms that a segment is durable on a majority. */
-  record Acknowledgement(long segmentToken, SignedRecord manifest) implements OriginMessage {
+  record Acknowledgement(long segmentToken, SignedRecord manifest, CommitReceipt receipt) implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(4).writeInt64(segmentToken).writeBlob(manifest.getBytes());
+      receipt.writeTo(writer.writeInt8(4).writeInt64(segmentToken).writeBlob(manifest.getBytes()));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.gareplay.server.origin;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -41,6 +43,11 @@ public final class StoredMatch {
     return stored.complete();
   }
 
+  /** Returns whether {@code other} proves that the match continued after this log's clean end. */
+  public boolean isSupersededBy(StoredMatch other) {
+    return isComplete() && stored.entryCount() < other.stored.commitIndex();
+  }
+
   /** Returns whether this log ends after {@code other}'s, as Raft compares candidates. */
   public boolean isNewerThan(StoredMatch other) {
     int order = Integer.compare(stored.lastTerm(), other.stored.lastTerm());
@@ -50,6 +57,13 @@ public final class StoredMatch {
   /** Returns an id that differs between matches, and between restores of one match. */
   public long getRunningId() {
     return stored.runningId();
+  }
+
+  /** Returns the wall-clock time of the last entry, or null if its version has none. */
+  public @Nullable Instant findLastEntryTime() {
+    return state.getLastWallOffsetMs() == MatchEntry.UNKNOWN_WALL_OFFSET_MS
+        ? null
+        : Instant.ofEpochMilli(state.getLastEntryTimeMs() + state.getLastWallOffsetMs());
   }
 
   public MatchState getState() {

@@ -34,6 +34,7 @@ public final class Publisher {
   private final long randomSeed;
   private final PublisherHost host;
   private final Spool spool;
+  private final ReceiptFile receipts;
   private final SyncQueue syncQueue;
   private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
 
@@ -78,6 +79,8 @@ public final class Publisher {
     this.randomSeed = randomSeed;
     this.host = host;
     spool = new Spool(disk, stream);
+    receipts = new ReceiptFile(disk);
+    link.addReceipt(receipts.getLatest());
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
   }
 
@@ -159,6 +162,7 @@ public final class Publisher {
         nextProbeUs = nowUs;
       }
       link.onReply(nowUs, replicaId, reply);
+      storeReceipt(nowUs, reply.receipt());
     } else if (message instanceof OriginMessage.StandbyNotice) {
       standby = true;
     } else if (message instanceof OriginMessage.ProbeReply reply) {
@@ -175,6 +179,7 @@ public final class Publisher {
         && spool.isOldestComplete()) {
       lastRefusalReason = "";
       removeOldestSegment(nowUs);
+      storeReceipt(nowUs, acknowledgement.receipt());
       host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());
       sendChunks();
     } else if (message instanceof OriginMessage.Refusal refusal
@@ -186,6 +191,14 @@ public final class Publisher {
       if (!discardRejectedSegment(nowUs)) {
         reportRefusal(refusal.reason());
       }
+    }
+  }
+
+  private void storeReceipt(long nowUs, OriginMessage.CommitReceipt receipt) {
+    link.addReceipt(receipt);
+    if (receipts.storeReceipt(receipt)) {
+      syncQueue.runAfterSync(() -> {});
+      syncQueue.startPendingSync(nowUs);
     }
   }
 

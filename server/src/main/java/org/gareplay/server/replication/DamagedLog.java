@@ -21,12 +21,14 @@ final class DamagedLog {
   private LogReader.@Nullable State state;
   private LogPosition committed = LogPosition.START;
   private LogPosition end = LogPosition.START;
+  private boolean sealed;
 
   DamagedLog(Disk disk, String name) {
     LogReader reader = new LogReader(disk, name);
     long lastEntryOffset = 0;
     LogReader.LogRecord record;
     while ((record = reader.readNextRecord()) != null) {
+      sealed = record.type() == LogReader.SEAL_RECORD;
       switch (record.type()) {
         case LogReader.STATE_RECORD -> state = LogReader.State.readFrom(record.fields());
         case LogReader.ENTRY_RECORD -> {
@@ -92,6 +94,11 @@ final class DamagedLog {
   /** Returns 0 if no valid record names the data set. */
   long getDataSetId() {
     return state == null ? 0 : state.dataSetId();
+  }
+
+  /** Returns the highest index that may have been committed while this log was in use. */
+  long getMaxCommitIndex() {
+    return sealed ? end.index() : Long.MAX_VALUE;
   }
 
   LogDamage getDamage() {

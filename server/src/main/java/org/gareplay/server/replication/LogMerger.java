@@ -8,11 +8,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -30,7 +28,10 @@ public final class LogMerger {
 
   private final Map<LogPosition, Location> locations = new HashMap<>();
   private final Map<LogPosition, Integer> previousTerms = new HashMap<>();
-  private final Set<Integer> trustedReplicaIds = new HashSet<>();
+
+  /** {@link DamagedLog#getMaxCommitIndex} of each replica that has a trusted log. */
+  private final Map<Integer, Long> maxCommitIndexesByReplicaId = new HashMap<>();
+
   private LogDamage damage = LogDamage.NONE;
   private LogReader.@Nullable State state;
   private boolean outdated;
@@ -47,7 +48,7 @@ public final class LogMerger {
         addState(last);
         // Only the newest trusted log shows all that the replica has confirmed.
         if (last.trusted() && !log.isEndUnreadable() && !superseded) {
-          trustedReplicaIds.add(last.replicaId());
+          maxCommitIndexesByReplicaId.merge(last.replicaId(), log.getMaxCommitIndex(), Math::max);
         }
         superseded |= last.trusted();
       }
@@ -94,9 +95,13 @@ public final class LogMerger {
 
   /** Returns whether the logs come from a majority, and show no commit beyond the merged end. */
   public boolean isComplete() {
+    long currentCount =
+        maxCommitIndexesByReplicaId.values().stream()
+            .filter(index -> index >= damage.committed().index())
+            .count();
     return state != null
         && !outdated
-        && trustedReplicaIds.size() > state.replicaCount() / 2
+        && currentCount > state.replicaCount() / 2
         && damage.isCommitCoveredBy(damage.end());
   }
 

@@ -22,10 +22,8 @@ final class Peer {
   /** Whether the peer is foreign because its match was retired in this replica's directory. */
   boolean retired;
 
-  /** Whether the peer ignores this replica, and whether it has retired this replica's match. */
+  /** Whether the peer ignores this replica. */
   boolean ignoring;
-
-  boolean retiring;
 
   boolean hasFlag(Flag flag) {
     return status != null && status.flags().contains(flag);

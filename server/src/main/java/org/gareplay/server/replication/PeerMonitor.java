@@ -42,6 +42,10 @@ final class PeerMonitor {
   private final PeerLogs logs;
   private final MatchRetirement retirement;
   private final Declarations declarations;
+
+  /** The peers whose latest status, also before a restart, said that this match is retired. */
+  private final ReplicaMarkers retiringPeers;
+
   private final long incarnation;
   private final long startUs;
   private long nextStatusUs;
@@ -63,6 +67,7 @@ final class PeerMonitor {
     logs = new PeerLogs(context, store, this, peers);
     retirement = new MatchRetirement(context.getDisk(), store);
     declarations = new Declarations(context);
+    retiringPeers = new ReplicaMarkers(context, "retired-by-");
     restoreId = DirectoryMarkers.readRestoreId(context.getDisk());
     declaredCurrent = context.getConfig().startMode() == StartMode.NEW_CLUSTER;
   }
@@ -171,7 +176,7 @@ final class PeerMonitor {
       return;
     }
     peer.ignoring = status.flags().contains(Flag.RECEIVER_FOREIGN);
-    peer.retiring = status.flags().contains(Flag.RECEIVER_RETIRED);
+    retiringPeers.setMarked(replicaId, status.flags().contains(Flag.RECEIVER_RETIRED));
     if (peer.foreign || peer.ignoring) {
       return;
     }
@@ -388,7 +393,7 @@ final class PeerMonitor {
 
   /** Returns the peers in whose directories the operator has retired this replica's match. */
   List<Integer> listRetiringPeerIds() {
-    return peers.keySet().stream().filter(id -> getPeer(id).retiring).toList();
+    return peers.keySet().stream().filter(retiringPeers::isMarked).toList();
   }
 
   /** Returns whether no peer can store a blob, but a full one can store entries without. */

@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -223,6 +224,30 @@ class BackupTest {
       assertThatThrownBy(() -> backups.createBackup(List.of(data), backup))
           .hasMessageContaining("may lack acknowledged segments");
     }
+  }
+
+  /** Replica 2 is sealed, and then replaced. Replica 0 misses the end of the continued match. */
+  @Test
+  void shouldNotCountASealedDirectoryThatAnotherOneProvesOutdated() throws Exception {
+    Path replaced = directory.resolve("replaced");
+    Instant start = Instant.now().minusSeconds(1);
+    new LoopbackOrigins(directory).close();
+    Files.move(directory.resolve("origin-2"), replaced);
+    Backups.Summary summary = backups.createBackup(List.of(replaced), directory.resolve("early"));
+    assertThat(Instant.parse(summary.lastEntryAt())).isBetween(start, Instant.now());
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      origins.requestAsOperator(0, "POST clips/upload-26f6edc759/withdraw");
+      origins.servers[0].close();
+      origins.publishRecording(
+          "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
+    }
+    List<Path> outdated = List.of(replaced, directory.resolve("origin-0"));
+
+    assertThatThrownBy(() -> backups.createBackup(outdated, backup))
+        .hasMessageContaining("may lack acknowledged segments");
+    flipMiddleByte(replaced.resolve("log"));
+    assertThatThrownBy(() -> backups.createBackup(outdated, backup))
+        .hasMessageContaining("may lack acknowledged segments");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
@@ -46,6 +47,42 @@ class CommitReceiptTest {
               .toList());
       cluster.advanceMs(5000);
       assertThat(cluster.published).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200", "3, 200", "3, 60000"})
+  void shouldRefuseToContinueAfterAllClientsRestartToo(int replicaCount, int lostMs) {
+    try (VirtualCluster cluster =
+        new VirtualCluster(replicaCount, 1, VirtualCluster.SHORT_FORMAT)) {
+      cluster.advanceMs(3050);
+      List<SimulatedDisk> oldDisks =
+          IntStream.range(0, replicaCount).mapToObj(cluster::copyDisk).toList();
+      cluster.advanceMs(lostMs);
+      cluster.restartNode(PUBLISHER, StartMode.NORMAL);
+      cluster.restartNode(EDGE, StartMode.NORMAL);
+      restartReplicas(cluster, oldDisks);
+
+      cluster.assertPublishesNothing();
+      assertThat(IntStream.range(0, replicaCount).mapToObj(cluster::getProblem))
+          .anyMatch(problem -> problem.contains("old copy"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("No disk and no process holds evidence of the later commits")
+  void shouldRefuseToContinueAfterEveryDiskIsReverted() {
+    try (VirtualCluster cluster = new VirtualCluster(1, 1, VirtualCluster.SHORT_FORMAT)) {
+      cluster.advanceMs(3050);
+      SimulatedDisk oldDisk = cluster.copyDisk(0);
+      SimulatedDisk oldSpool = cluster.copyDisk(PUBLISHER);
+      cluster.advanceMs(1000);
+      cluster.replaceDisk(PUBLISHER, oldSpool);
+      cluster.startNode(PUBLISHER);
+      cluster.restartNode(EDGE, StartMode.NORMAL);
+      restartReplicas(cluster, List.of(oldDisk));
+
+      cluster.assertPublishesNothing();
     }
   }
 

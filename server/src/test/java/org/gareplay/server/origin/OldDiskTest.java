@@ -174,9 +174,10 @@ class OldDiskTest {
     }
   }
 
-  /** A running client would reveal the old disks before the replicas can fork. */
+  /** A client's receipt would reveal the old disks before the replicas can fork. */
   private static void restartClients(VirtualCluster cluster) {
-    cluster.restartNode(VirtualCluster.PUBLISHER, StartMode.NORMAL);
+    cluster.replaceDisk(VirtualCluster.PUBLISHER, new SimulatedDisk());
+    cluster.startNode(VirtualCluster.PUBLISHER);
     cluster.restartNode(VirtualCluster.EDGE, StartMode.NORMAL);
   }
 }

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +29,35 @@ class RetiredMatchTest extends ThreeReplicaFixture {
     cluster.assertPublishesNothing();
     assertThat(cluster.getProblem(leaderId)).contains("match new", "[" + lostId + "]");
     assertThatThrownBy(cluster.getOrigin(leaderId)::getMatch).isInstanceOf(CommandException.class);
+  }
+
+  @Test
+  void shouldRememberTheRetirementUntilThatHostRevokesIt() {
+    loseReplica();
+    SimulatedDisk renamed = cluster.copyDisk(lostId);
+    startForNewMatch(lostId, getMatchId());
+    cluster.advanceMs(500);
+    cluster.crashNode(lostId);
+    restartNode(leaderId);
+    restartNode(followerId);
+    cluster.assertPublishesNothing();
+    assertThat(cluster.getProblem(leaderId)).contains("match new", "[" + lostId + "]");
+
+    cluster.replaceDisk(lostId, renamed);
+    cluster.startNode(lostId);
+    cluster.assertPublishesWithin(5000);
+  }
+
+  @Test
+  @ExpectedToFail("The two replicas cannot distinguish a retired host from a lost one")
+  void shouldNotContinueIfTheRetiredHostNeverStarts() {
+    loseReplica();
+    startForNewMatch(lostId, getMatchId());
+    cluster.crashNode(lostId);
+    restartNode(leaderId);
+    restartNode(followerId);
+
+    cluster.assertPublishesNothing();
   }
 
   @ParameterizedTest
