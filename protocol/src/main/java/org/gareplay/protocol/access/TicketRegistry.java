@@ -59,21 +59,28 @@ public final class TicketRegistry {
 
   public Validity checkTicket(byte[] secret, Ticket ticket) {
     int validSerial = getSerial(ticket.phoneId());
-    int serial = findSerial(secret, ticket);
+    int serial = findSerial(secret, ticket, validSerial);
     if (serial < 0) {
       return Validity.INVALID;
     }
     return serial >= validSerial ? Validity.VALID : Validity.REVOKED;
   }
 
-  /** Returns the serial of a valid or revoked ticket, or -1 for any other. */
+  /**
+   * Returns the serial of a ticket of this match, or -1 for any other. That includes replacements
+   * which this registry does not know, because a restore has undone their predecessors' revocation.
+   */
   public int findSerial(byte[] secret, Ticket ticket) {
-    int serial = getSerial(ticket.phoneId());
-    while (serial >= 0
-        && !ticket.matchesTicket(
-            Ticket.issueTicket(secret, ticket.phoneId(), ticket.block(), matchId, serial))) {
-      serial--;
+    return findSerial(secret, ticket, Revocation.MAX_SERIAL - 1);
+  }
+
+  private int findSerial(byte[] secret, Ticket ticket, int maxSerial) {
+    for (int serial = 0; serial <= maxSerial; serial++) {
+      if (ticket.matchesTicket(
+          Ticket.issueTicket(secret, ticket.phoneId(), ticket.block(), matchId, serial))) {
+        return serial;
+      }
     }
-    return serial;
+    return -1;
   }
 }

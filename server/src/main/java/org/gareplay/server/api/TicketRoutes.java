@@ -142,7 +142,7 @@ public final class TicketRoutes {
     return replica.awaitSuccess(command).revocations();
   }
 
-  /** Returns nothing unless {@code token} is a valid or revoked ticket of this match. */
+  /** Returns nothing unless {@code token} is a ticket of this match. */
   private Optional<Revocation> createRevocation(TicketRegistry tickets, @Nullable String token) {
     Ticket ticket;
     try {

@@ -93,8 +93,8 @@ public final class Backups {
                 + " directory with another --data, or pass --allow-partial");
       }
       StoredMatch match = new StoredMatch(copy, signingKey);
+      complete &= copySegmentFiles(match, dataDirectories, copy);
       Summary summary = createSummary(match, copy, !complete);
-      copySegmentFiles(match, dataDirectories, copy);
       Files.writeString(
           staged.getPath().resolve(SUMMARY_FILE),
           Json.MAPPER.writeValueAsString(summary) + "\n",
@@ -125,7 +125,7 @@ public final class Backups {
                 (first, second) -> second.getValue().isNewerThan(first.getValue()) ? second : first)
             .orElseThrow()
             .getKey();
-    Files.copy(newest.resolve(StoredLog.FILE_NAME), target);
+    copyPrivateFile(newest.resolve(StoredLog.FILE_NAME), target);
     return isComplete(matches.values());
   }
 
@@ -144,8 +144,15 @@ public final class Backups {
 
   public Summary verifyBackup(Path backup) throws IOException {
     Summary summary = readSummary(backup);
-    locateSegmentFiles(openMatch(backup, summary), List.of(backup));
-    return summary;
+    return verifyContent(backup, summary);
+  }
+
+  /** Returns {@code expected}, marked as partial if a file is missing and that is allowed. */
+  private Summary verifyContent(Path directory, Summary expected) throws IOException {
+    StoredMatch match = openMatch(directory, expected);
+    boolean complete =
+        locateSegmentFiles(match, List.of(directory)).size() == match.listBlobs().size();
+    return createSummary(match, directory, expected.partial() || !complete);
   }
 
   /** Copies {@code backup} to a new or empty {@code dataDirectory}, and verifies the copy. */
@@ -157,9 +164,9 @@ public final class Backups {
     try (StagedPath staged =
         new StagedPath(inPlace ? dataDirectory.resolve(StoredLog.FILE_NAME) : dataDirectory)) {
       Path copy = createPrivateDirectory(staged.getPath());
-      Files.copy(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
+      copyPrivateFile(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
       copySegmentFiles(match, List.of(backup), copy);
-      locateSegmentFiles(openMatch(copy, summary), List.of(copy));
+      summary = verifyContent(copy, summary);
       DirectoryMarkers.writeRestoredMarker(copy);
       if (inPlace) {
         Directories.copyOwnerToEntries(dataDirectory, copy);
@@ -220,8 +227,11 @@ public final class Backups {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
-  /** Returns, by its final name, an intact copy of each file of {@code match}, or throws. */
-  private static Map<String, Path> locateSegmentFiles(StoredMatch match, List<Path> directories) {
+  /**
+   * Returns, by its final name, an intact copy of each file of {@code match}. Unless a partial
+   * match is allowed, it throws if one has none.
+   */
+  private Map<String, Path> locateSegmentFiles(StoredMatch match, List<Path> directories) {
     Map<String, Path> pathsByName = new LinkedHashMap<>();
     List<BlobId> missing = new ArrayList<>(match.listBlobs());
     for (Path directory : directories) {
@@ -235,22 +245,31 @@ public final class Backups {
       }
       missing.removeIf(blob -> pathsByName.containsKey(blob.getFileName()));
     }
-    if (!missing.isEmpty()) {
+    if (!missing.isEmpty() && !partialAllowed) {
       throw new StorageFormatException(
-          "file " + missing.get(0).getFileName() + " is missing or corrupt in " + directories);
+          "file %s is missing or corrupt in %s; --allow-partial leaves out all %d such files"
+              .formatted(missing.get(0).getFileName(), directories, missing.size()));
     }
     return pathsByName;
   }
 
-  /** Also syncs the log, which {@code target} already holds. */
-  private static void copySegmentFiles(StoredMatch match, List<Path> sources, Path target)
+  /** Returns whether no file is missing. Also syncs the log, which {@code target} holds. */
+  private boolean copySegmentFiles(StoredMatch match, List<Path> sources, Path target)
       throws IOException {
     List<Path> copies = new ArrayList<>(List.of(target.resolve(StoredLog.FILE_NAME)));
-    for (Map.Entry<String, Path> file : locateSegmentFiles(match, sources).entrySet()) {
-      copies.add(Files.copy(file.getValue(), target.resolve(file.getKey())));
+    Map<String, Path> files = locateSegmentFiles(match, sources);
+    for (Map.Entry<String, Path> file : files.entrySet()) {
+      copies.add(copyPrivateFile(file.getValue(), target.resolve(file.getKey())));
     }
     // Concurrent syncs share the file system's journal commits.
     copies.parallelStream().forEach(Backups::syncFile);
+    return files.size() == match.listBlobs().size();
+  }
+
+  /** The copy is writable for its owner, also if {@code source} is write-protected. */
+  private static Path copyPrivateFile(Path source, Path target) throws IOException {
+    return Files.setPosixFilePermissions(
+        Files.copy(source, target), PosixFilePermissions.fromString("rw-------"));
   }
 
   private static void syncFile(Path file) {

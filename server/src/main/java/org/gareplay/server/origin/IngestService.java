@@ -238,7 +238,7 @@ final class IngestService {
     if (capture.token() == 0) {
       return null;
     }
-    long endMs = Math.min(state.getClockJumps().findEndMs(capture), time.getNowMs());
+    long endMs = findEndMs(capture);
     boolean timed = endMs != MatchClock.UNKNOWN;
     Directory.Entry entry = state.getDirectory().findStream(stream);
     if ((entry != null && entry.stopped())
@@ -256,6 +256,11 @@ final class IngestService {
             && !index.endsWithToken(capture.previousToken())
             && !isFanFeed(stream);
     return superseded ? "another publisher saved later video of stream \"" + stream + "\"" : null;
+  }
+
+  /** Returns the match time at the end of {@code capture}, or {@link MatchClock#UNKNOWN}. */
+  private long findEndMs(OriginMessage.Capture capture) {
+    return Math.min(state.getClockJumps().findEndMs(capture), time.getNowMs());
   }
 
   /** The publishers of a fan's feed hold different parts of it, whatever their capture times. */
@@ -388,10 +393,8 @@ final class IngestService {
                         nowMs),
                 content));
     if (chunk.isEndOfSegment()) {
-      long capturedAtMs =
-          message.capture().getEndMs() == MatchClock.UNKNOWN
-              ? builder.getSlot().getEndMs()
-              : message.capture().getEndMs();
+      long endMs = findEndMs(message.capture());
+      long capturedAtMs = endMs == MatchClock.UNKNOWN ? builder.getSlot().getEndMs() : endMs;
       session.builder = null;
       session.waiting.add(
           new CompleteSegment(
@@ -422,10 +425,9 @@ final class IngestService {
           "segment has no key frame, and its predecessor was not saved");
     }
     int segmentMs = message.format().segmentMs();
-    boolean timed = message.capture().getEndMs() != MatchClock.UNKNOWN;
-    long startMs =
-        Math.min(time.getNowMs(), timed ? message.capture().getEndMs() : Long.MAX_VALUE)
-            - message.chunk().getDurationMs();
+    long endMs = findEndMs(message.capture());
+    boolean timed = endMs != MatchClock.UNKNOWN;
+    long startMs = (timed ? endMs : time.getNowMs()) - message.chunk().getDurationMs();
     if (previous == null) {
       return SegmentSlot.startSchedule(0, -1, startMs, segmentMs);
     }

@@ -296,10 +296,6 @@ public sealed interface OriginMessage {
       writer.writeInt64(token).writeInt64(previousToken);
       return writer.writeInt64(recordedMs).writeInt64(convertedMs).writeInt32(durationMs);
     }
-
-    long getEndMs() {
-      return recordedMs == MatchClock.UNKNOWN ? convertedMs : recordedMs;
-    }
   }
 
   /** What a publisher has learned from leaders. The code is the index in {@link #ALL}. */

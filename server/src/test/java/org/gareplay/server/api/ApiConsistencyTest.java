@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.origin.MatchState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +109,23 @@ class ApiConsistencyTest {
   void shouldReportARepeatedTokenAsRevokedOnce() throws Exception {
     assertThat(revokeTickets("{'tokens':['%s','x','%<s']}".formatted(issueTicket(1))))
         .containsExactly("revoked", "invalid", "already_revoked");
+  }
+
+  /** A restore forgets that the replacement was issued. */
+  @Test
+  void shouldRevokeAReplacementThatTheLogDoesNotKnow() throws Exception {
+    String original = issueTicket(77);
+    Ticket seat = Ticket.parseToken(original);
+    long matchId = origins.servers[0].getReplica().queryMatch(MatchState::getMatchId);
+    String replacement =
+        Ticket.issueTicket(
+                origins.keys.readTicketSecret(), seat.phoneId(), seat.block(), matchId, 1)
+            .toToken();
+
+    assertThat(revokeTickets("{'tokens':['%s','%s']}".formatted(original, replacement)))
+        .containsOnly("revoked");
+    assertThat(requestStatus(2, replacement, "GET streams", "")).isEqualTo(401);
+    assertThat(issueTicket(77)).isNotIn(original, replacement);
   }
 
   @Test

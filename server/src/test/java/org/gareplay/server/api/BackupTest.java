@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.storage.Directories;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -156,6 +158,43 @@ class BackupTest {
     assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("corrupt");
     assertThatThrownBy(() -> backups.restoreBackup(backup, copy)).hasMessageContaining("corrupt");
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  @Test
+  void shouldRestoreTheIntactFilesIfAPartialMatchIsAllowed() throws Exception {
+    Backups tolerant =
+        new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey(), true);
+    tolerant.createBackup(sources, backup);
+    List<String> names = listSegmentFiles(backup);
+    for (Path source : List.of(sources.get(0), sources.get(1), backup)) {
+      flipMiddleByte(source.resolve(names.get(0)));
+    }
+    Path partial = directory.resolve("partial");
+    assertThat(tolerant.createBackup(sources, partial).partial()).isTrue();
+    assertThat(listSegmentFiles(partial)).isEqualTo(names.subList(1, names.size()));
+    assertThat(tolerant.verifyBackup(backup).partial()).isTrue();
+
+    rotateOrigins(".first");
+    Path target = directory.resolve("origin-" + tolerant.verifyBackup(backup).replicaId());
+    assertThat(tolerant.restoreBackup(backup, target).partial()).isTrue();
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      assertThat(origins.servers[0].getReplica().getStatus().replica().missingFileCount()).isOne();
+    }
+  }
+
+  @Test
+  void shouldRestoreAWriteProtectedBackupAsWritableFiles() throws IOException {
+    backups.createBackup(sources, backup);
+    for (Path file : Directories.listEntries(backup)) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+    }
+    Path copy = directory.resolve("copy");
+    backups.restoreBackup(backup, copy);
+
+    for (String name : List.of("log", listSegmentFiles(copy).get(0))) {
+      assertThat(Files.getPosixFilePermissions(copy.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
@@ -97,6 +98,29 @@ class SpooledVideoTest extends ShortSegmentFixture {
     cluster.advanceMs(1000);
 
     assertThat(standby.manifests).hasSize(1 + 25);
+  }
+
+  @Test
+  void shouldSaveTwoSpoolsThatAreDrainedInOrderAfterAJumpOfMatchTime() {
+    cluster.setIsolated(PUBLISHER, true);
+    List<SimulatedDisk> spools = new ArrayList<>();
+    for (int runCount = 0; runCount < 2; runCount++) {
+      cluster.replaceDisk(PUBLISHER, new SimulatedDisk());
+      cluster.startNode(PUBLISHER);
+      cluster.advanceMs(2000);
+      spools.add(cluster.copyDisk(PUBLISHER));
+    }
+    cluster.capturing = false;
+    cluster.crashNode(PUBLISHER);
+    restartOriginWithoutWitness();
+    cluster.setIsolated(PUBLISHER, false);
+    for (SimulatedDisk spool : spools) {
+      cluster.replaceDisk(PUBLISHER, spool);
+      cluster.startNode(PUBLISHER);
+      cluster.advanceMs(3000);
+    }
+
+    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
   }
 
   /** Takes 4 s, and moves match time forward by about 10 minutes. */
