@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, ranks, stops and resumes live streams, and serves their saved segments. */
 final class StreamRoutes {
+  private static final int DEADLINE_POLL_COUNT = 100;
+  private static final long DEADLINE_POLL_MS = 10;
+
   record StreamView(
       String name,
       String title,
@@ -116,25 +119,47 @@ final class StreamRoutes {
     listStreams(context);
   }
 
-  private void listSegments(Context context) {
+  private void listSegments(Context context) throws InterruptedException {
     String name = context.pathParam("name");
     int first = Requests.readQueryInteger(context, "first", 0, SegmentId.MAX_NUMBER, 0);
     int limit = Requests.readQueryInteger(context, "limit", 1, 500, 100);
     int rendition = readRendition(context);
     int requestedId = readStreamId(context);
-    SegmentList segments =
+    int streamId = replica.queryMatch(match -> selectStreamId(match, name, requestedId));
+    List<SegmentId> segments =
         replica.queryMatch(
-            match -> {
-              int streamId = selectStreamId(match, name, requestedId);
-              return new SegmentList(
-                  streamId,
-                  match.listStreamIds(name),
-                  match.listSegments(new SegmentId(streamId, first, rendition), limit).stream()
-                      .map(
-                          segment -> SegmentView.describeSegment(name, match.readManifest(segment)))
-                      .toList());
-            });
-    context.json(segments);
+            match -> match.listSegments(new SegmentId(streamId, first, rendition), limit));
+    awaitRecordedDeadlines(segments);
+    context.json(
+        replica.<SegmentList>queryMatch(
+            match ->
+                new SegmentList(
+                    streamId,
+                    match.listStreamIds(name),
+                    segments.stream()
+                        .map(
+                            segment ->
+                                describeSegment(match, name, segment))
+                        .toList())));
+  }
+
+  private static SegmentView describeSegment(MatchState match, String name, SegmentId segment) {
+    if (!match.hasKnownDeadline(segment)) {
+      throw new CommandException(
+          CommandResult.Status.UNAVAILABLE,
+          "no leader has announced the deadline of segment " + segment.number() + " yet");
+    }
+    return SegmentView.describeSegment(name, match.readManifest(segment));
+  }
+
+  /** That takes one commit. After the timeout, the leader's pings have spread each deadline. */
+  private void awaitRecordedDeadlines(List<SegmentId> segments) throws InterruptedException {
+    for (int attempt = 0;
+        attempt < DEADLINE_POLL_COUNT
+            && !replica.queryMatch(match -> segments.stream().allMatch(match::hasRecordedDeadline));
+        attempt++) {
+      Thread.sleep(DEADLINE_POLL_MS);
+    }
   }
 
   /** Returns 0 if the request means the latest stream of its name. */

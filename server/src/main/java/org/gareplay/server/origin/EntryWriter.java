@@ -1,31 +1,31 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.protocol.record.SegmentId;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.server.replication.BlobId;
-import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the leader's entries to the log, each with the match time and the latest deadlines. */
 final class EntryWriter {
-  /** Deadlines get an entry of their own if no other entry has carried them after this long. */
-  private static final long DEADLINE_FLUSH_DELAY_US = 250_000;
-
   /** An idle leader moves the horizon of match time long before it reaches it. */
   private static final long MAX_ENTRY_INTERVAL_MS = MatchTimeService.HORIZON_MS / 5;
 
-  private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
   private final MatchTimeService time;
   private final ArrayDeque<MatchEntry.Deadline> deadlines = new ArrayDeque<>();
-  private long flushDueUs;
+
+  /** The match time at which the entry of each unrecorded deadline became durable here. */
+  private final Map<SegmentId, Long> syncedAtMsBySegment = new HashMap<>();
+
   private long lastProposalMs;
 
   EntryWriter(Replica replica, MatchTimeService time) {
-    context = replica.context();
     log = replica.log();
     state = replica.state();
     this.time = time;
@@ -33,13 +33,11 @@ final class EntryWriter {
 
   void onLeadershipChanged() {
     deadlines.clear();
+    syncedAtMsBySegment.clear();
     lastProposalMs = state.getLastEntryTimeMs();
   }
 
   void addDeadline(MatchEntry.Deadline deadline) {
-    if (deadlines.isEmpty()) {
-      flushDueUs = context.getNowUs() + DEADLINE_FLUSH_DELAY_US;
-    }
     deadlines.add(deadline);
   }
 
@@ -53,13 +51,33 @@ final class EntryWriter {
         new MatchEntry(lastProposalMs, time.getWallOffsetMs(), change, batch).toBytes(), blob);
   }
 
-  /** The leader's pings provide the timer for this. */
-  void proposeDueEntry() {
-    boolean due =
-        (!deadlines.isEmpty() && context.getNowUs() >= flushDueUs)
-            || time.getNowMs() - lastProposalMs >= MAX_ENTRY_INTERVAL_MS;
-    if (due && time.canPropose() && log.findSpaceProblem(false) == null) {
+  /** Writes the pending deadlines to the log file. The leader's pings provide the timer. */
+  void proposeDueEntries() {
+    while ((!deadlines.isEmpty() || time.getNowMs() - lastProposalMs >= MAX_ENTRY_INTERVAL_MS)
+        && time.canPropose()
+        && log.findSpaceProblem(false) == null) {
+      int term = log.getTerm();
+      List<MatchEntry.Deadline> batch =
+          deadlines.stream().limit(MatchEntry.MAX_DEADLINE_COUNT).toList();
       proposeChange(Change.NONE, null);
+      log.writeProposedEntries();
+      log.runWhenDurable(() -> onDeadlinesSynced(term, batch));
     }
+  }
+
+  private void onDeadlinesSynced(int term, List<MatchEntry.Deadline> batch) {
+    syncedAtMsBySegment.keySet().removeIf(state::hasRecordedDeadline);
+    if (term == log.getTerm()) {
+      batch.forEach(deadline -> syncedAtMsBySegment.put(deadline.segment(), time.getNowMs()));
+    }
+  }
+
+  /**
+   * Returns whether later leaders keep the deadline of a saved segment. Its entry may wait behind
+   * seconds of video, so this replica's disk and a follower's answer to a later ping suffice too.
+   */
+  boolean isDeadlineFinal(SegmentId segment) {
+    return state.hasRecordedDeadline(segment)
+        || syncedAtMsBySegment.getOrDefault(segment, Long.MAX_VALUE) < time.getConfirmedTimeMs();
   }
 }

@@ -218,7 +218,9 @@ final class FeedService {
     }
     for (SegmentId next : state.listSegments(requested.streamId(), requested.number(), 1)) {
       SegmentId rendition = next.withRendition(requested.rendition());
-      sendSegment(connectionId, state.isSaved(rendition) ? rendition : next);
+      if (state.hasKnownDeadline(next)) {
+        sendSegment(connectionId, state.isSaved(rendition) ? rendition : next);
+      }
     }
   }
 
@@ -236,7 +238,7 @@ final class FeedService {
         return;
       }
       answer = stored.toBytes();
-      if (!state.getUnrecordedSegments().contains(segment.withRendition(0))) {
+      if (state.hasRecordedDeadline(segment)) {
         cacheAnswer(segment, answer);
       }
     }

@@ -7,9 +7,7 @@ import java.util.TreeMap;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.ClientTransport.Client;
 import org.gareplay.server.origin.PublisherSession.CompleteSegment;
 import org.gareplay.server.replication.ReplicaContext;
@@ -53,6 +51,7 @@ final class IngestService {
   private final FeedService feed;
   private final CommandService commands;
   private final CommitReceipts receipts;
+  private final EntryWriter entries;
   private final Map<String, PublisherSession> sessionsByStream = new TreeMap<>();
   private final Map<Long, Candidate> candidatesById = new TreeMap<>();
 
@@ -64,6 +63,7 @@ final class IngestService {
       FeedService feed,
       CommandService commands,
       CommitReceipts receipts) {
+    this.entries = entries;
     this.receipts = receipts;
     config = replica.config();
     context = replica.context();
@@ -217,10 +217,7 @@ final class IngestService {
     int endIndex = Math.min(index.getCount(), firstIndex + OriginMessage.MAX_WINDOW_SEGMENT_COUNT);
     for (int segmentIndex = firstIndex; segmentIndex < endIndex; segmentIndex++) {
       SegmentId segment = new SegmentId(streamId, index.getNumber(segmentIndex));
-      clients.sendMessage(
-          client,
-          new OriginMessage.Acknowledgement(
-              index.getToken(segmentIndex), state.signManifests(segment).get(0), receipts.issueReceipt()));
+      acknowledgeSegment(client, index.getToken(segmentIndex), segment);
     }
     return true;
   }
@@ -442,15 +439,37 @@ final class IngestService {
     scheduler.startReplication(sessionsByStream.values());
   }
 
-  void onSegmentPublished(long token, SignedRecord manifest) {
-    SegmentId published = ((Manifest) manifest.getBody()).segment();
+  void onSegmentPublished(SegmentId segment) {
     for (PublisherSession session : sessionsByStream.values()) {
       CompleteSegment oldest = session.replicating.peek();
-      if (oldest != null && oldest.result().segment().getId().equals(published)) {
-        session.replicating.remove();
-        clients.sendMessage(session.client, new OriginMessage.Acknowledgement(token, manifest, receipts.issueReceipt()));
+      if (oldest != null && oldest.result().segment().getId().equals(segment)) {
+        session.published.add(session.replicating.remove());
       }
     }
     startReplication();
+  }
+
+  void acknowledgePublishedSegments() {
+    for (PublisherSession session : sessionsByStream.values()) {
+      while (!session.published.isEmpty()) {
+        CompleteSegment oldest = session.published.element();
+        if (!acknowledgeSegment(session.client, oldest.token(), oldest.result().segment().getId())) {
+          break;
+        }
+        session.published.remove();
+      }
+    }
+  }
+
+  /** Returns false, and sends nothing, while another leader could still change the deadline. */
+  private boolean acknowledgeSegment(Client client, long token, SegmentId segment) {
+    if (!entries.isDeadlineFinal(segment)) {
+      return false;
+    }
+    clients.sendMessage(
+        client,
+        new OriginMessage.Acknowledgement(
+            token, state.signManifests(segment).get(0), receipts.issueReceipt()));
+    return true;
   }
 }

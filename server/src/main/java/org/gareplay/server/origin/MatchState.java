@@ -47,7 +47,7 @@ public final class MatchState {
   private final Set<SegmentId> unrecordedSegments = new LinkedHashSet<>();
 
   /** Deadlines that a leader has signed, until the log holds them. */
-  private final Map<SegmentId, Long> unrecordedDeadlinesMs = new HashMap<>();
+  private final Map<SegmentId, Long> unrecordedDeadlinesMs = new LinkedHashMap<>();
 
   private final Map<Manifest, SignedRecord> signedManifests = new LinkedHashMap<>();
   private @Nullable SignedRecord directoryRecord;
@@ -83,7 +83,11 @@ public final class MatchState {
     if (change.segment() != null) {
       applySegment(logIndex, change.requestId(), change.segment());
     }
+    int unrecordedCount = unrecordedSegments.size();
     entry.deadlines().forEach(this::applyDeadline);
+    if (change.segment() == null && unrecordedSegments.size() < unrecordedCount) {
+      log.exemptAppliedEntry();
+    }
   }
 
   private void applyDirectory(long requestId, SignedRecord record, Directory directory) {
@@ -145,16 +149,35 @@ public final class MatchState {
     }
   }
 
-  /** Remembers a signed deadline, possibly before this replica has applied its segment. */
-  void addUnrecordedDeadline(MatchEntry.Deadline deadline) {
+  /**
+   * Remembers a signed deadline, possibly before this replica has applied its segment. Of two, the
+   * later one is the later leader's.
+   */
+  void raiseUnrecordedDeadline(MatchEntry.Deadline deadline) {
     SegmentId segment = deadline.segment();
     if (unrecordedSegments.contains(segment) || !isSaved(segment)) {
-      unrecordedDeadlinesMs.put(segment, deadline.deadlineMs());
+      unrecordedDeadlinesMs.merge(segment, deadline.deadlineMs(), Math::max);
     }
+  }
+
+  List<MatchEntry.Deadline> listUnrecordedDeadlines() {
+    return unrecordedDeadlinesMs.entrySet().stream()
+        .map(entry -> new MatchEntry.Deadline(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   Collection<SegmentId> getUnrecordedSegments() {
     return Collections.unmodifiableSet(unrecordedSegments);
+  }
+
+  /** Returns whether the log holds the deadline of a saved segment, or it needs none. */
+  public boolean hasRecordedDeadline(SegmentId segment) {
+    return !unrecordedSegments.contains(segment.withRendition(0));
+  }
+
+  /** Returns whether this replica may sign the manifests of a saved segment. */
+  public boolean hasKnownDeadline(SegmentId segment) {
+    return hasRecordedDeadline(segment) || unrecordedDeadlinesMs.containsKey(segment.withRendition(0));
   }
 
   /** Returns the deadline of a saved live segment, or 0 if this replica knows of none. */
@@ -296,13 +319,9 @@ public final class MatchState {
     return createManifest(readEntry(getLogIndex(segment)), segment.rendition());
   }
 
-  /** Until this replica learns a live segment's deadline, it assumes the earliest possible one. */
   private Manifest createManifest(MatchEntry entry, int rendition) {
     SavedSegment segment = Objects.requireNonNull(entry.change().segment());
     long deadlineMs = getDeadlineMs(segment.getId());
-    if (segment.live() && deadlineMs == 0) {
-      deadlineMs = entry.timeMs() + getDirectory().playoutDelayMs();
-    }
     return access.addWrappedKey(
         getLogIndex(segment.getId()), segment.createManifest(rendition, deadlineMs));
   }

@@ -221,7 +221,8 @@ final class MatchTimeService {
                 .writeTo(out)
                 .writeInt32(log.getTerm())
                 .writeInt64(nowUs)
-                .writeInt64(timeMs));
+                .writeInt64(timeMs)
+                .writeList(state.listUnrecordedDeadlines(), MatchEntry.Deadline::writeDeadline));
   }
 
   long getNextTimerUs() {
@@ -254,8 +255,10 @@ final class MatchTimeService {
     int term = in.readInt32();
     long sentUs = in.readInt64();
     long timeMs = OriginMessage.readTime(in);
+    List<MatchEntry.Deadline> deadlines = readDeadlines(in);
     long nowUs = context.getNowUs();
     if (term == log.getTerm()) {
+      deadlines.forEach(state::raiseUnrecordedDeadline);
       // The next leader's majority includes a replica that has seen each signed time.
       advanceClock(1000 * timeMs);
       log.sendControlMessage(
@@ -268,6 +271,7 @@ final class MatchTimeService {
                 .writeInt64(timeMs);
             out.writeInt64(nowUs).writeInt64(clock.getWitnessUs(nowUs));
             out.writeInt64(getWallClockMs() - getNowMs());
+            out.writeList(state.listUnrecordedDeadlines(), MatchEntry.Deadline::writeDeadline);
           });
     }
   }
@@ -279,8 +283,15 @@ final class MatchTimeService {
     long pongSentUs = in.readInt64();
     long witnessUs = OriginMessage.readTime(in);
     long wallOffsetMs = in.readInt64();
+    List<MatchEntry.Deadline> deadlines = readDeadlines(in);
     if (!log.isLeader() || term != log.getTerm()) {
       return;
+    }
+    if (context.getNowUs() - pingSentUs < CONFIRMATION_TIMEOUT_US) {
+      log.markLeadershipConfirmed();
+    }
+    if (confirmedAtUs == NEVER_US) {
+      deadlines.forEach(state::raiseUnrecordedDeadline);
     }
     onWitness(witnessUs);
     if (witnessUs != MatchClock.UNKNOWN) {
@@ -301,6 +312,11 @@ final class MatchTimeService {
                   .writeInt64(getNowUs())
                   .writeInt64(referenceWallOffsetMs));
     }
+  }
+
+  /** Pings and their answers carry these, so the next leader learns each confirmed deadline. */
+  private static List<MatchEntry.Deadline> readDeadlines(WireReader in) {
+    return in.readList(Integer.MAX_VALUE, MatchEntry.Deadline::readFrom);
   }
 
   void onClockSample(WireReader in) {

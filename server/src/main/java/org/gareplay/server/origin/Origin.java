@@ -301,9 +301,10 @@ public final class Origin {
       time.runDueTasks();
       ingest.startReplication();
       publications.publishChanges();
+      ingest.acknowledgePublishedSegments();
       carriedAccess.submitDueCommand();
       commands.advanceCommands();
-      entries.proposeDueEntry();
+      entries.proposeDueEntries();
     } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);
     syncQueue.startPendingSync(nowUs);
   }
@@ -341,7 +342,7 @@ public final class Origin {
         case PING -> time.onPing(replicaId, in);
         case PONG -> time.onPong(replicaId, in);
         case CLOCK_SAMPLE -> time.onClockSample(in);
-        case DEADLINE -> state.addUnrecordedDeadline(MatchEntry.Deadline.readFrom(in));
+        case DEADLINE -> state.raiseUnrecordedDeadline(MatchEntry.Deadline.readFrom(in));
         case FROM_PUBLISHER ->
             dispatchPublisherMessage(new Client(replicaId, in.readInt32()), in.readBlob());
         case FROM_EDGE -> dispatchEdgeMessage(new Client(replicaId, in.readInt32()), in.readBlob());

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
@@ -14,8 +14,8 @@ import org.gareplay.server.replication.ReplicatedLog;
 /**
  * Publishes what the log has committed: it signs the deadlines of live segments, and the timeline.
  *
- * <p>A deadline is chosen after the commit. The followers hear of it at once and a later entry
- * records it, so the next leader keeps it. A segment that no leader is known to have published gets
+ * <p>A deadline is chosen after the commit. Its entry is written before the manifest leaves, and
+ * the followers hear of it at once, so the next leader keeps it. A segment that no leader is known to have published gets
  * the whole playout delay from the next one.
  */
 final class PublicationService {
@@ -32,16 +32,16 @@ final class PublicationService {
   /** Segments that an earlier leader committed, possibly without publishing them. */
   private final ArrayDeque<SegmentId> inheritedSegments = new ArrayDeque<>();
 
-  private final BiConsumer<Long, SignedRecord> segmentListener;
+  private final Consumer<SegmentId> segmentListener;
   private long timelineMs;
 
-  /** {@code segmentListener} receives the token and the top manifest of each own live segment. */
+  /** {@code segmentListener} receives each live segment that this leader has committed. */
   PublicationService(
       Replica replica,
       MatchTimeService time,
       EntryWriter entries,
       FeedService feed,
-      BiConsumer<Long, SignedRecord> segmentListener) {
+      Consumer<SegmentId> segmentListener) {
     host = replica.host();
     log = replica.log();
     state = replica.state();
@@ -91,23 +91,23 @@ final class PublicationService {
       if (change.segment() == null) {
         records.add(Objects.requireNonNull(change.record()));
       } else {
-        List<SignedRecord> manifests = publishSegment(change.segment().getId(), deadlines);
-        records.addAll(manifests);
-        segmentListener.accept(change.requestId(), manifests.get(0));
+        records.addAll(publishSegment(change.segment().getId(), deadlines));
+        segmentListener.accept(change.segment().getId());
       }
     }
     if (time.getConfirmedTimeMs() > timelineMs) {
       timelineMs = time.getConfirmedTimeMs();
       records.add(state.getSigner().signRecord(createTimeline(), timelineMs));
     }
-    if (!records.isEmpty()) {
-      feed.pushRecords(records);
-    }
     for (MatchEntry.Deadline deadline : deadlines) {
       entries.addDeadline(deadline);
       log.broadcastControlMessage(
           out ->
               MatchEntry.Deadline.writeDeadline(PeerMessageKind.DEADLINE.writeTo(out), deadline));
+    }
+    entries.proposeDueEntries();
+    if (!records.isEmpty()) {
+      feed.pushRecords(records);
     }
   }
 
@@ -116,7 +116,7 @@ final class PublicationService {
     long deadlineMs = state.getDeadlineMs(segment);
     MatchEntry.Deadline deadline =
         new MatchEntry.Deadline(segment, deadlineMs != 0 ? deadlineMs : chooseDeadlineMs(segment));
-    state.addUnrecordedDeadline(deadline);
+    state.raiseUnrecordedDeadline(deadline);
     deadlines.add(deadline);
     List<SignedRecord> manifests = state.signManifests(segment);
     manifests.forEach(host::onPublished);

@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 import org.gareplay.server.origin.ClientTransport.Client;
 import org.jspecify.annotations.Nullable;
 
-/** The publisher of one stream, and its segments that are not saved yet. */
+/** The publisher of one stream, and its segments that are not acknowledged yet. */
 final class PublisherSession {
   static final long NO_SEQUENCE = -1;
 
@@ -16,6 +16,10 @@ final class PublisherSession {
   final long publisherId;
   final ArrayDeque<CompleteSegment> waiting = new ArrayDeque<>();
   final ArrayDeque<CompleteSegment> replicating = new ArrayDeque<>();
+
+  /** Published segments whose acknowledgements wait until their deadlines are final. */
+  final ArrayDeque<CompleteSegment> published = new ArrayDeque<>();
+
   Client client;
   boolean onBackup;
 
@@ -56,7 +60,7 @@ final class PublisherSession {
   }
 
   int getSegmentCount() {
-    return waiting.size() + replicating.size();
+    return waiting.size() + replicating.size() + published.size();
   }
 
   /** Returns whether the publisher must wait for an acknowledgement before it sends more. */
@@ -71,7 +75,7 @@ final class PublisherSession {
   }
 
   private Stream<CompleteSegment> streamSegments() {
-    return Stream.concat(replicating.stream(), waiting.stream());
+    return Stream.of(published, replicating, waiting).flatMap(ArrayDeque::stream);
   }
 
   /** Stalls the session until the publisher has discarded the segment. */

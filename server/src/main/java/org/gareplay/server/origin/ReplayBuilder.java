@@ -96,6 +96,7 @@ final class ReplayBuilder {
           segmentIndex++) {
         SegmentId segment = new SegmentId(stream.streamId(), index.getNumber(segmentIndex));
         if (index.getLogIndex(segmentIndex) > knownPosition
+            && state.hasKnownDeadline(segment)
             && (segmentIndex == count - 1 || state.getDeadlineMs(segment) >= oldestDeadlineMs)) {
           records.addAll(state.signManifests(segment));
         }

@@ -80,14 +80,17 @@ final class LogStore implements RaftStore {
           "origin log has a malformed record at byte " + writtenBytes + ": " + e.getMessage());
     }
     long markedRestoreId = DirectoryMarkers.readRestoreId(disk);
-    if (markedRestoreId != 0) {
-      restoreId = markedRestoreId;
-    }
+    boolean newlyRestored = markedRestoreId != 0 && markedRestoreId != restoreId;
     trusted |= config.replicaCount() == 1;
     loadedBytes = writtenBytes;
     disk.truncateFile(FILE_NAME, writtenBytes);
     // Makes the next sync cover the directory, whose last sync may have failed.
     disk.appendBytes(FILE_NAME, new byte[0]);
+    if (newlyRestored) {
+      restoreId = markedRestoreId;
+      // The peers copy this log, and must not wait for the files that a partial backup lacks.
+      advanceCommitIndex(entries.size());
+    }
     writeState();
   }
 

@@ -40,6 +40,7 @@ final class PeerMonitor {
   private final LogStore store;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final PeerLogs logs;
+  private final LeaderProgress progress;
   private final MatchRetirement retirement;
   private final Declarations declarations;
 
@@ -57,7 +58,8 @@ final class PeerMonitor {
   private boolean stopped;
   private long freeBytes = Long.MAX_VALUE;
 
-  PeerMonitor(ReplicaContext context, LogStore store) {
+  PeerMonitor(ReplicaContext context, LogStore store, LeaderProgress progress) {
+    this.progress = progress;
     this.context = context;
     this.store = store;
     incarnation = context.getRandom().nextLong() | 1;
@@ -123,7 +125,7 @@ final class PeerMonitor {
     return switch (flag) {
       case DISK_FULL -> freeBytes < RESERVED_BYTES;
       case HEALTHY ->
-          isVoting() && logs.coversPeerLogs(store.getLastPosition()) && !isDiskDegraded();
+          isVoting() && logs.coversPeerLogs(store.getLastPosition()) && !isDegraded();
       case TRUSTED -> store.isTrusted();
       case CAUGHT_UP -> caughtUp;
       case DECLARED_CURRENT -> isDeclarationInForce();
@@ -415,15 +417,15 @@ final class PeerMonitor {
         && replicaId != store.findBlockedId();
   }
 
-  /** Returns whether the local disk is full or stalled while the peers can do without it. */
+  /** Returns whether the local disk or links are degraded while the peers can do without them. */
   boolean shouldAvoidLeadership() {
-    return isDiskDegraded()
+    return isDegraded()
         && peers.keySet().stream()
             .anyMatch(id -> isHeardWith(id, Flag.HEALTHY) && isHeardWith(id, Flag.THIRD_HEALTHY));
   }
 
-  private boolean isDiskDegraded() {
-    return freeBytes < RESERVED_BYTES || context.getSyncDurationUs() > STALLED_SYNC_US;
+  private boolean isDegraded() {
+    return freeBytes < RESERVED_BYTES || context.getSyncDurationUs() > STALLED_SYNC_US || progress.hasStalledRecently();
   }
 
   /** Returns the replicas whose full disks keep this one from storing a blob on a majority. */

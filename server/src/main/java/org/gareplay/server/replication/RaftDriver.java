@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class RaftDriver implements Transport, StateMachine {
-  /** MicroRaft allocates its log in advance. One stream takes 48 days to fill it. */
-  static final int LOG_CAPACITY = 1 << 21;
+  /** MicroRaft allocates its log in advance. */
+  static final int LOG_CAPACITY = 1 << 22;
 
   /** Below this free space the log accepts only the entries that let other replicas continue. */
   static final long MIN_FREE_BYTES = 4 << 20;

@@ -26,7 +26,7 @@ public final class ReplicatedLog {
 
   /**
    * Saved video is served only while the leader can log the time and release keys. This leaves room
-   * in {@link RaftDriver#LOG_CAPACITY} for the entry that starts each further term.
+   * in {@link RaftDriver#LOG_CAPACITY} for as many exempt entries, and for the entry that starts each further term.
    */
   private static final int MAX_MAINTENANCE_ENTRY_COUNT = 2_090_000;
 
@@ -48,12 +48,14 @@ public final class ReplicatedLog {
 
   private final ReplicaContext context;
   private final LogStore store;
+  private final LeaderProgress progress;
   private final PeerMonitor peers;
   private final BlobStore blobs;
   private final PendingEntries pending;
   private final ReplicaProblems problems;
   private @Nullable RaftDriver raft;
   private int appliedIndex;
+  private int exemptEntryCount;
   private boolean stopped;
   private boolean sealed;
   private boolean outdated;
@@ -71,7 +73,8 @@ public final class ReplicatedLog {
   public ReplicatedLog(ReplicaContext context) {
     this.context = context;
     store = new LogStore(context);
-    peers = new PeerMonitor(context, store);
+    progress = new LeaderProgress(context, store);
+    peers = new PeerMonitor(context, store, progress);
     blobs = new BlobStore(context, store, peers);
     pending = new PendingEntries(context, store, peers, blobs);
     problems = new ReplicaProblems(context, store, peers, pending);
@@ -133,6 +136,7 @@ public final class ReplicatedLog {
         driver.proposeDueExclusion();
       }
     } while (driver.getNextTimerUs() <= context.getNowUs());
+    progress.updateProblem(driver.isLeader(), isLeader());
     blobs.continueRepair();
   }
 
@@ -229,6 +233,11 @@ public final class ReplicatedLog {
     return leaderTerm != 0;
   }
 
+  /** See {@link LeaderProgress#markConfirmed}. */
+  public void markLeadershipConfirmed() {
+    progress.markConfirmed();
+  }
+
   public int getTerm() {
     return store.getTerm();
   }
@@ -270,7 +279,10 @@ public final class ReplicatedLog {
       return "no leader: a majority of the replicas must be reachable";
     }
     String spaceProblem = findSpaceProblem(true);
-    return spaceProblem != null || filesCopied ? spaceProblem : "catching up";
+    if (spaceProblem != null) {
+      return spaceProblem;
+    }
+    return filesCopied ? progress.getProblem() : "catching up";
   }
 
   /** Returns why the leader has no space for another entry, or null if it has. */
@@ -285,7 +297,7 @@ public final class ReplicatedLog {
 
   private @Nullable String findSpaceProblem(boolean withBlob, int maxCountWithoutBlob) {
     int maxCount = withBlob ? MAX_ENTRY_COUNT : maxCountWithoutBlob;
-    if (store.getEntries().size() >= maxCount) {
+    if (store.getEntries().size() - exemptEntryCount >= maxCount) {
       return "the log has reached its limit of "
           + maxCount
           + " entries; start a new match in new data directories";
@@ -319,6 +331,21 @@ public final class ReplicatedLog {
   /** Appends an entry. Only the leader may call this. */
   public void proposeEntry(byte[] payload, @Nullable BlobId blob) {
     Objects.requireNonNull(raft).proposeEntry(payload, blob);
+  }
+
+  /** Appends the proposed entries to the log file now, so that they survive this process. */
+  public void writeProposedEntries() {
+    Objects.requireNonNull(raft).runDueTasks();
+  }
+
+  /** Runs {@code action} once the entries that were written so far are durable on this replica. */
+  public void runWhenDurable(Runnable action) {
+    store.runWhenDurable(action);
+  }
+
+  /** Exempts the entry that is being applied from the limits. At most every second one may be. */
+  public void exemptAppliedEntry() {
+    exemptEntryCount++;
   }
 
   /** Returns a checksum of all entries up to the applied {@code index}. */

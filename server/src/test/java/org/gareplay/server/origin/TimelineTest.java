@@ -1,5 +1,7 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.protocol.record.SegmentId;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
@@ -173,13 +175,85 @@ class TimelineTest extends ShortSegmentFixture {
   }
 
   @Test
-  @ExpectedToFail("The next leader cannot know whether a deadline was signed just before the crash")
   void shouldKeepOneDeadlineIfAllReplicasCrashJustAfterAPublication() {
     IntStream.range(0, 3).forEach(cluster::crashNode);
     IntStream.range(0, 3).forEach(cluster::startNode);
     cluster.advanceMs(5000);
 
     assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
+  /** A killed process loses none of its writes, whereas a power loss drops the unsynced ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOneDeadlineIfAllReplicasFailAtAnyStepOfACommit(boolean powerLost) {
+    for (int round = 0; round < 30; round++) {
+      cluster.advanceMs(200 - cluster.nowUs / 1000 % 200 + round);
+      for (int id = 0; id < 3; id++) {
+        if (powerLost) {
+          cluster.crashNode(id);
+        }
+        cluster.startNode(id);
+      }
+      cluster.advanceMs(1500);
+    }
+    cluster.assertConverged();
+
+    MatchState match = cluster.getOrigin(0).getMatch();
+    assertThat(cluster.acknowledged)
+        .allMatch(manifest -> manifest.equals(match.readManifest(manifest.segment())));
+    assertThat(powerLost ? 0 : cluster.changedDeadlineCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("No disk shows whether the manifest left during the fsync of its deadline")
+  void shouldKeepOneDeadlineIfAllReplicasLosePowerDuringAPublication() {
+    int publishedCount = cluster.published.size();
+    while (cluster.published.size() == publishedCount) {
+      cluster.runNextEvent();
+    }
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
+  /** The deadlines' entries wait behind queued video. */
+  @Test
+  void shouldKeepAcknowledgedDeadlinesThatAFailoverFindsUnrecorded() {
+    int leaderId = cluster.getLeaderId();
+    cluster.replicaLinkBytesPerSecond = 8000;
+    cluster.advanceMs(10_000);
+    cluster.crashNode(leaderId);
+    cluster.replicaLinkBytesPerSecond = 0;
+    cluster.advanceMs(3000);
+
+    MatchState match = cluster.getOrigin(cluster.getLeaderId()).getMatch();
+    assertThat(cluster.acknowledged)
+        .allMatch(manifest -> manifest.equals(match.readManifest(manifest.segment())));
+  }
+
+  @Test
+  void shouldSignNoManifestOnAFollowerThatLacksTheDeadline() {
+    int followerId = (cluster.getLeaderId() + 1) % 3;
+    Origin follower = cluster.getOrigin(followerId);
+    SegmentId next = cluster.acknowledged.get(14).segment().withNumber(15);
+    List<Manifest> answers = new ArrayList<>();
+    cluster.messageFilter =
+        (receiverId, message) -> {
+          if (receiverId == EDGE
+              && OriginMessage.parseMessage(message) instanceof OriginMessage.StoredSegment stored) {
+            answers.add((Manifest) stored.manifest().getBody());
+          }
+          return true;
+        };
+    while (answers.isEmpty()) {
+      cluster.runNextEvent();
+      follower.onEdgeMessage(cluster.nowUs, EDGE, new OriginMessage.Fetch(next).toBytes());
+    }
+
+    assertThat(answers).containsOnly(cluster.published.get(next));
   }
 
   private void setCut(int firstId, int secondId, boolean cut) {

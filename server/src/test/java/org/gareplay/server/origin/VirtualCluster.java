@@ -90,7 +90,8 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void sendToReplica(int replicaId, byte[] message) {
-      if (id < PUBLISHER && replicaId == dataBlockedId) {
+      if (id < PUBLISHER
+          && (replicaId == dataBlockedId || (id == dataBlockedSenderId && replicaId < PUBLISHER))) {
         return;
       }
       if (id >= PUBLISHER || replicaId >= PUBLISHER || replicaLinkBytesPerSecond == 0) {
@@ -285,6 +286,9 @@ final class VirtualCluster implements AutoCloseable {
 
   /** The replica to which the data channels of its peers deliver nothing, or -1. */
   int dataBlockedId = -1;
+
+  /** The replica whose data channels deliver nothing to its peers, or -1. */
+  int dataBlockedSenderId = -1;
 
   /** The share of the messages between replicas that arrive again, up to 2 s later. */
   double duplicateShare;
