@@ -43,6 +43,11 @@ record Change(
     return new Change(requestId, record, clip, privateKey, segment, newAccess);
   }
 
+  /** Returns whether a client asked for this change. The leader's own have even request ids. */
+  boolean isRequested() {
+    return (requestId & 1) != 0;
+  }
+
   static Change readFrom(WireReader in, int entryVersion) {
     return new Change(
         in.readInt64(),

@@ -92,6 +92,11 @@ final class CommandService {
     return context.getRandom().nextLong() | 1;
   }
 
+  /** See {@link Change#isRequested}. */
+  private long drawMaintenanceId() {
+    return (context.getRandom().nextLong() | 2) & ~1L;
+  }
+
   void onPeerRequest(int replicaId, WireReader in) {
     onRequest(replicaId, CommandRequest.readFrom(in));
   }
@@ -152,13 +157,13 @@ final class CommandService {
         && (streams.isDirectoryOutdated() || access.needsDirectory())
         && log.findSpaceProblem(false) == null) {
       proposeChange(
-          new Change(drawRequestId(), streams.signDirectory(state.getDirectory().streams()), null)
+          new Change(drawMaintenanceId(), streams.signDirectory(state.getDirectory().streams()), null)
               .withAccess(access.planFirstKey()));
     }
     if (committingRequestId == 0 && access.isReleaseDue() && log.findSpaceProblem(false) == null) {
-      proposeChange(new Change(drawRequestId(), null, null).withAccess(access.planRelease()));
+      proposeChange(new Change(drawMaintenanceId(), null, null).withAccess(access.planRelease()));
     }
-    Change due = committingRequestId == 0 ? maintenance.pollChange(this::drawRequestId) : null;
+    Change due = committingRequestId == 0 ? maintenance.pollChange(this::drawMaintenanceId) : null;
     if (due != null && log.findSpaceProblem(false) == null) {
       proposeChange(due);
     }

@@ -15,6 +15,7 @@ final class CommitReceipts {
   private final Replica replica;
   private final ReplicatedLog log;
   private final MatchTimeService time;
+  private int requestedIndex;
   private CommitReceipt latest = CommitReceipt.NONE;
 
   /** A receipt from a later term, which shows a loss only if this replica still leads. */
@@ -28,10 +29,19 @@ final class CommitReceipts {
     log = replica.log();
   }
 
+  void onChangeApplied(int logIndex, Change change) {
+    if (change.isRequested()) {
+      requestedIndex = logIndex;
+    }
+  }
+
+  /**
+   * Covers only what clients have asked for. A leader's own entries on an old disk would otherwise
+   * make the current disk look old too.
+   */
   CommitReceipt issueReceipt() {
-    int index = log.getAppliedIndex();
-    if (latest.index() != index) {
-      latest = signReceipt(log.getTerm(), index, log.getPrefixChecksum(index));
+    if (latest.index() != requestedIndex) {
+      latest = signReceipt(log.getTerm(), requestedIndex, log.getPrefixChecksum(requestedIndex));
     }
     return latest;
   }

@@ -314,6 +314,7 @@ public final class Origin {
     public void applyEntry(int index, byte[] payload) {
       MatchEntry entry = MatchEntry.parseEntry(payload, state.getSigner());
       state.applyEntry(index, entry);
+      receipts.onChangeApplied(index, entry.change());
       commands.onChangeApplied(entry.change());
       publications.onChangeApplied(index, entry.change());
     }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaProblems {
   static final String OUTDATED =
       "the data directory is an old copy: a client holds a receipt for commits that it lacks; start"
-          + " a replica on the current directory, and any others on empty ones; or give up those"
-          + " commits with 'gareplay match backup' and 'gareplay match restore', each with"
+          + " a replica on the current directory, and any others on empty ones; if both copies have acknowledged changes, or to give up those"
+          + " commits, use 'gareplay match backup' and 'gareplay match restore', each with"
           + " --allow-partial";
 
   private static final long HUNG_SYNC_US = 3_000_000;

@@ -87,6 +87,27 @@ class CommitReceiptTest {
   }
 
   @Test
+  void shouldContinueOnTheCurrentDiskIfTheOldOneAcknowledgedNothing() {
+    try (VirtualCluster cluster = new VirtualCluster(1, 1, VirtualCluster.SHORT_FORMAT)) {
+      cluster.advanceMs(3050);
+      SimulatedDisk oldDisk = cluster.copyDisk(0);
+      cluster.advanceMs(1000);
+      SimulatedDisk currentDisk = cluster.copyDisk(0);
+      cluster.setIsolated(PUBLISHER, true);
+      cluster.restartNode(EDGE, StartMode.NORMAL);
+      restartReplicas(cluster, List.of(oldDisk));
+      // The leader ends the camera in this time, and the edge gets its receipts.
+      cluster.advanceMs(40_000);
+      cluster.setIsolated(PUBLISHER, false);
+      cluster.advanceMs(1000);
+      assertThat(cluster.getProblem(0)).contains("old copy");
+
+      restartReplicas(cluster, List.of(currentDisk));
+      cluster.assertPublishesWithin(5000);
+    }
+  }
+
+  @Test
   void shouldNotMistakeItsSuccessorsReceiptForALoss() {
     try (VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT)) {
       cluster.advanceMs(3000);
