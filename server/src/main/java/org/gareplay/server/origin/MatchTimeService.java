@@ -26,6 +26,9 @@ final class MatchTimeService {
   /** Exceeds a host's reboot, so that the time does not fall behind the clocks of the phones. */
   static final long HORIZON_MS = 600_000;
 
+  /** No phone skips further than this after the last log entry. */
+  private static final long MAX_JUMP_MS = HORIZON_MS + Timeline.MAX_AGE_MS;
+
   /**
    * A leader without a clock waits for a witness during this many pings, which cover a client's
    * longest reconnection delay. A timeout could expire while a long log blocks the replica.
@@ -245,9 +248,11 @@ final class MatchTimeService {
               + followerWallLeadMs
               - state.getLastWallOffsetMs()
               - state.getLastEntryTimeMs();
-      stepClock(
-          lastEntryUs
-              + 1000 * Math.max(HORIZON_MS, Math.min(outageMs, HORIZON_MS + Timeline.MAX_AGE_MS)));
+      // Clocks that precede the last entry were reset, so the outage may have had any length.
+      boolean reset =
+          outageMs < 0 && state.getLastWallOffsetMs() != MatchEntry.UNKNOWN_WALL_OFFSET_MS;
+      long jumpMs = reset ? MAX_JUMP_MS : Math.max(HORIZON_MS, Math.min(outageMs, MAX_JUMP_MS));
+      stepClock(lastEntryUs + 1000 * jumpMs);
     }
   }
 

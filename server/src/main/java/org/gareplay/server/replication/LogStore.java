@@ -89,7 +89,10 @@ final class LogStore implements RaftStore {
     if (newlyRestored) {
       restoreId = markedRestoreId;
       // The peers copy this log, and must not wait for the files that a partial backup lacks.
-      advanceCommitIndex(entries.size());
+      // The short marker of 1b9a51d0 may lie beside a log that has been in use since its restore.
+      if (disk.getSize(DirectoryMarkers.RESTORED_FILE) == Long.BYTES) {
+        advanceCommitIndex(entries.size());
+      }
     }
     writeState();
   }

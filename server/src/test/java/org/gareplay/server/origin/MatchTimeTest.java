@@ -12,7 +12,6 @@ import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first leader's clock shows true time, so match time must stay equal to true time. */
 class MatchTimeTest extends ShortSegmentFixture {
@@ -151,7 +150,6 @@ class MatchTimeTest extends ShortSegmentFixture {
   }
 
   @Test
-  @ExpectedToFail("No server can measure the outage, and phones are not trusted.")
   void shouldResumeAtTrueTimeAfterALongOutageResetsAllWallClocks() {
     cluster.crashNode(PUBLISHER);
     cluster.crashNode(EDGE);
