@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param version increases with each change, also between matches: {@code max(previous + 1, now)}
  * @param matchId random for each match, and again for each restore of it; scopes all names, numbers
  *     and keys
+ * @param stoppedIds the archived streams that an operator stopped while {@code streams} was full
+ * @param removedId the stream that this version removes from {@code stoppedIds} for good, or 0
  */
-public record Directory(long version, long matchId, int playoutDelayMs, List<Entry> streams)
+public record Directory(long version, long matchId, int playoutDelayMs, List<Entry> streams, List<Integer> stoppedIds, int removedId)
     implements RecordBody {
   public static final int MAX_STREAM_COUNT = 16;
   public static final int MAX_NAME_BYTES = 48;
@@ -80,6 +82,10 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
     }
   }
 
+  public Directory(long version, long matchId, int playoutDelayMs, List<Entry> streams) {
+    this(version, matchId, playoutDelayMs, streams, Collections.emptyList(), 0);
+  }
+
   public @Nullable Entry findStream(String name) {
     return streams.stream().filter(entry -> entry.name.equals(name)).findFirst().orElse(null);
   }
@@ -101,7 +107,7 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
 
   public boolean isStopped(int streamId) {
     int rank = getRank(streamId);
-    return rank >= 0 && streams.get(rank).stopped;
+    return rank >= 0 ? streams.get(rank).stopped : stoppedIds.contains(streamId);
   }
 
   static Directory readFrom(WireReader reader, long matchId) {
@@ -125,7 +131,11 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
         streams.set(rank, streams.get(rank).withTitle(reader.readString()).withEnded(ended));
       }
     }
-    return new Directory(version, matchId, playoutDelayMs, streams);
+    if (reader.getRemaining() == 0) {
+      return new Directory(version, matchId, playoutDelayMs, streams);
+    }
+    List<Integer> stoppedIds = reader.readList(SignedRecord.MAX_BYTES, WireReader::readInt32);
+    return new Directory(version, matchId, playoutDelayMs, streams, stoppedIds, reader.readInt32());
   }
 
   @Override
@@ -148,5 +158,8 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
     }
     writer.writeInt16(endedMask);
     streams.forEach(entry -> writer.writeString(entry.title.equals(entry.name) ? "" : entry.title));
+    if (!stoppedIds.isEmpty() || removedId != 0) {
+      writer.writeList(stoppedIds, WireWriter::writeInt32).writeInt32(removedId);
+    }
   }
 }

@@ -237,7 +237,7 @@ final class IngestService {
     }
     long endMs = findEndMs(capture);
     boolean timed = endMs != MatchClock.UNKNOWN;
-    Directory.Entry entry = state.getDirectory().findStream(stream);
+    Directory.Entry entry = state.findStream(stream);
     if ((entry != null && entry.stopped())
         || (timed
             && state.getStreamHistory().wasStopped(stream, endMs - capture.durationMs(), endMs))) {

@@ -206,7 +206,7 @@ public final class MatchState {
 
   Directory.@Nullable Entry findStream(String name) {
     Directory.Entry former = streamHistory.findFormerStream(Names.checkStreamName(name));
-    return former != null && isArchived(former) ? former : getDirectory().findStream(name);
+    return former != null && isArchived(former) ? describeArchived(former) : getDirectory().findStream(name);
   }
 
   /** Returns the latest stream of that name, also if it was removed or withdrawn. */
@@ -222,7 +222,11 @@ public final class MatchState {
 
   /** Returns the ended cameras that have left the directory without an operator, oldest first. */
   public List<Directory.Entry> listArchivedStreams() {
-    return streamHistory.listFormerStreams().stream().filter(this::isArchived).toList();
+    return streamHistory.listFormerStreams().stream().filter(this::isArchived).map(this::describeArchived).toList();
+  }
+
+  private Directory.Entry describeArchived(Directory.Entry former) {
+    return former.withStopped(getDirectory().isStopped(former.streamId()));
   }
 
   private boolean isArchived(Directory.Entry former) {

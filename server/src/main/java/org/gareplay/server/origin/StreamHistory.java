@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,22 +51,32 @@ final class StreamHistory {
   }
 
   private void updateStops(Directory previous, Directory next, long timeMs) {
-    for (Directory.Entry entry : previous.streams()) {
-      Directory.Entry successor = next.findStream(entry.name());
-      if (entry.stopped() && (successor == null || !successor.stopped())) {
+    for (Directory.Entry entry : listStoppedStreams(previous)) {
+      boolean removed =
+          next.removedId() == entry.streamId()
+              || (entry.stopped() && next.findStream(entry.name()) == null);
+      if (removed || !next.isStopped(entry.streamId())) {
         NavigableMap<Long, Long> stops =
             stopsByName.computeIfAbsent(entry.name(), name -> new TreeMap<>());
         long startMs = Objects.requireNonNull(stoppedAtMsByName.remove(entry.name()));
-        if (successor == null) {
+        if (removed) {
           stops.clear();
           startMs = Long.MIN_VALUE;
+          formerStreamsByName.computeIfPresent(entry.name(), (name, former) -> former.withStopped(true));
         }
         stops.put(startMs, timeMs);
       }
     }
-    next.streams().stream()
-        .filter(Directory.Entry::stopped)
-        .forEach(entry -> stoppedAtMsByName.putIfAbsent(entry.name(), timeMs));
+    listStoppedStreams(next).forEach(entry -> stoppedAtMsByName.putIfAbsent(entry.name(), timeMs));
+  }
+
+  /** Includes archived streams, whose entries do not show the stop. */
+  private List<Directory.Entry> listStoppedStreams(Directory directory) {
+    return Stream.concat(
+            directory.streams().stream().filter(Directory.Entry::stopped),
+            formerStreamsByName.values().stream()
+                .filter(former -> directory.stoppedIds().contains(former.streamId())))
+        .toList();
   }
 
   /** Returns whether a stop that has ended overlaps {@code startMs} to {@code endMs}. */

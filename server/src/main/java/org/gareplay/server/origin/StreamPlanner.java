@@ -1,5 +1,7 @@
 package org.gareplay.server.origin;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -76,7 +78,19 @@ final class StreamPlanner {
       throw new CommandException(
           Status.CONFLICT, "camera \"" + entry.name() + "\" was withdrawn and cannot resume");
     }
-    return replaceStream(entry.withStopped(command.stopped()));
+    Directory.Entry changed = entry.withStopped(command.stopped());
+    List<Directory.Entry> streams = placeStream(changed);
+    if (state.getDirectory().getRank(entry.streamId()) >= 0 || fitsDirectory(streams)) {
+      return replaceStream(changed);
+    }
+    // An archived camera needs no entry to hide its replays.
+    Set<Integer> stoppedIds = copyStoppedIds();
+    if (command.stopped()) {
+      stoppedIds.add(entry.streamId());
+    } else {
+      stoppedIds.remove(entry.streamId());
+    }
+    return signDirectory(state.getDirectory().matchId(), copyStreams(), stoppedIds, 0);
   }
 
   private SignedRecord rankStreams(Command.RankStreams command) {
@@ -160,7 +174,7 @@ final class StreamPlanner {
   }
 
   /** Replaces the stream's entry or adds it last, and archives ended cameras to make room. */
-  SignedRecord replaceStream(Directory.Entry entry) {
+  private List<Directory.Entry> placeStream(Directory.Entry entry) {
     List<Directory.Entry> streams = copyStreams();
     int rank = state.getDirectory().getRank(entry.streamId());
     if (rank < 0) {
@@ -174,11 +188,18 @@ final class StreamPlanner {
             .sorted(Comparator.comparingLong(this::getEndedMs).reversed())
             .toList()
             .iterator();
-    while (expired.hasNext()
-        && (streams.size() > Directory.MAX_STREAM_COUNT
-            || countTextBytes(streams) > MAX_TEXT_BYTES)) {
+    while (expired.hasNext() && !fitsDirectory(streams)) {
       streams.remove(expired.next());
     }
+    return streams;
+  }
+
+  private static boolean fitsDirectory(List<Directory.Entry> streams) {
+    return streams.size() <= Directory.MAX_STREAM_COUNT && countTextBytes(streams) <= MAX_TEXT_BYTES;
+  }
+
+  SignedRecord replaceStream(Directory.Entry entry) {
+    List<Directory.Entry> streams = placeStream(entry);
     if (streams.size() > Directory.MAX_STREAM_COUNT) {
       throw new CommandException(
           Status.CONFLICT,
@@ -204,7 +225,13 @@ final class StreamPlanner {
   SignedRecord removeStream(Directory.Entry entry) {
     List<Directory.Entry> streams = copyStreams();
     streams.remove(entry);
-    return signDirectory(streams);
+    Set<Integer> stoppedIds = copyStoppedIds();
+    int removedId = stoppedIds.remove(entry.streamId()) ? entry.streamId() : 0;
+    return signDirectory(state.getDirectory().matchId(), streams, stoppedIds, removedId);
+  }
+
+  private Set<Integer> copyStoppedIds() {
+    return new LinkedHashSet<>(state.getDirectory().stoppedIds());
   }
 
   private List<Directory.Entry> copyStreams() {
@@ -220,19 +247,26 @@ final class StreamPlanner {
               .formatted(textBytes, MAX_TEXT_BYTES));
     }
     long matchId = state.getDirectory().matchId();
-    return signDirectory(matchId != 0 ? matchId : drawMatchId(), streams);
+    return signDirectory(matchId != 0 ? matchId : drawMatchId(), streams, copyStoppedIds(), 0);
   }
 
-  private SignedRecord signDirectory(long matchId, List<Directory.Entry> streams) {
+  private SignedRecord signDirectory(long matchId, List<Directory.Entry> streams, Set<Integer> stoppedIds, int removedId) {
+    streams.forEach(entry -> stoppedIds.remove(entry.streamId()));
     long version = Math.max(state.getDirectory().version() + 1, time.getWallClockMs());
-    return state
-        .getSigner()
-        .signRecord(new Directory(version, matchId, playoutDelayMs, streams), time.getNowMs());
+    Directory directory =
+        new Directory(version, matchId, playoutDelayMs, streams, List.copyOf(stoppedIds), removedId);
+    try {
+      return state.getSigner().signRecord(directory, time.getNowMs());
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(
+          Status.CONFLICT,
+          "the directory is full (" + e.getMessage() + "); remove a stream or shorten a title");
+    }
   }
 
   /** Signs the current streams under a new match id, which voids all earlier records. */
   SignedRecord signNewIncarnation() {
-    return signDirectory(drawMatchId(), copyStreams());
+    return signDirectory(drawMatchId(), copyStreams(), copyStoppedIds(), 0);
   }
 
   private long drawMatchId() {

@@ -1,5 +1,7 @@
 package org.gareplay.server.origin;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
@@ -11,7 +13,6 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The titles and ends of cameras. The cluster's stream {@code live} stands in for a fan's. */
 class CameraLifecycleTest {
@@ -210,17 +211,42 @@ class CameraLifecycleTest {
   }
 
   @Test
-  @ExpectedToFail("Only a directory entry hides replays, and the directory is full")
   void shouldStopAnArchivedCameraWhileTheDirectoryIsFull() {
+    int streamId = archiveCameraBehindFullDirectory();
+
+    assertThat(cluster.executeCommand(0, new Command.SetStreamStopped("live", true)).status())
+        .isEqualTo(CommandResult.Status.OK);
+    executeCommand(new Command.SetStreamTitle("camera-0", "Goal"));
+    assertThat(cluster.edge.directory.isStopped(streamId)).isTrue();
+    assertThat(cluster.getOrigin(0).getMatch().listArchivedStreams())
+        .extracting(Directory.Entry::stopped)
+        .containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldEndTheStopOfAnArchivedCameraWhileTheDirectoryIsFull(boolean removed) {
+    int streamId = archiveCameraBehindFullDirectory();
+    executeCommand(new Command.SetStreamStopped("live", true));
+    cluster.advanceMs(1000);
+    executeCommand(
+        removed ? new Command.RemoveStream("live") : new Command.SetStreamStopped("live", false));
+
+    assertThat(cluster.edge.directory.isStopped(streamId)).isFalse();
+    assertThat(cluster.getOrigin(0).getMatch().listArchivedStreams()).hasSize(removed ? 0 : 1);
+    assertThat(cluster.getOrigin(0).wasStoppedWithin("live", 500)).isTrue();
+  }
+
+  /** Returns the camera's stream id. */
+  private int archiveCameraBehindFullDirectory() {
     cluster.advanceMs(4100);
+    int streamId = getLiveStream().streamId();
     cluster.crashNode(PUBLISHER);
     cluster.advanceMs(180_000);
     for (int index = 0; index < Directory.MAX_STREAM_COUNT; index++) {
       executeCommand(new Command.ConfigureStream("camera-" + index, StreamFormat.BASIC));
     }
-
-    assertThat(cluster.executeCommand(0, new Command.SetStreamStopped("live", true)).status())
-        .isEqualTo(CommandResult.Status.OK);
+    return streamId;
   }
 
   private void startFanCamera() {

@@ -133,9 +133,8 @@ public final class ContentCatalogue {
   /** Returns false for a stopped live stream, and for other video whose clips are all withdrawn. */
   public boolean isDistributable(int streamId) {
     Set<String> publishedNames = publishedNamesByStreamId.get(streamId);
-    return directory.getRank(streamId) >= 0
-        ? !directory.isStopped(streamId)
-        : publishedNames == null || !publishedNames.isEmpty();
+    return !directory.isStopped(streamId)
+        && (directory.getRank(streamId) >= 0 || publishedNames == null || !publishedNames.isEmpty());
   }
 
   /** Returns whether {@code record} comes from a replica that has missed a key rotation. */
