@@ -154,6 +154,7 @@ final class BlobStore {
     if (BlobFiles.openContent(id, file) == null) {
       throw new MalformedMessageException("checksum mismatch in " + id.getFileName());
     }
+    peers.getPeer(replicaId).receivedBlobCount++;
     if (hasSpaceFor(id)) {
       if (requests.remove(id) != null) {
         timeoutCounts.remove(replicaId);

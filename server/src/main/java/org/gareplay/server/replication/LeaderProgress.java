@@ -19,7 +19,7 @@ final class LeaderProgress {
   private final ReplicaContext context;
   private final LogStore store;
   private long commitIndex;
-  private long committedAtUs;
+  private long advancedAtUs;
   private long confirmedAtUs;
   private long commitTimeoutUs = MIN_COMMIT_TIMEOUT_US;
   private long stalledAtUs = Long.MIN_VALUE / 2;
@@ -33,6 +33,11 @@ final class LeaderProgress {
   /** Records that a follower has answered soon enough for the leader to serve clients. */
   void markConfirmed() {
     confirmedAtUs = context.getNowUs();
+  }
+
+  /** Counts as progress, because on a slow link an entry waits behind many blobs. */
+  void markBlobDelivered() {
+    advancedAtUs = context.getNowUs();
   }
 
   /**
@@ -52,13 +57,13 @@ final class LeaderProgress {
         || commitIndex != store.getCommitIndex()
         || commitIndex == store.getEntries().size()) {
       commitIndex = store.getCommitIndex();
-      committedAtUs = nowUs;
+      advancedAtUs = nowUs;
     }
     if (!ready || context.getConfig().replicaCount() == 1) {
       markConfirmed();
     }
     problem = null;
-    if (nowUs - committedAtUs > commitTimeoutUs) {
+    if (nowUs - advancedAtUs > commitTimeoutUs) {
       problem = "stalled: no follower has stored the next log entry; check their disks and links";
     } else if (nowUs - confirmedAtUs > CONFIRMATION_TIMEOUT_US) {
       problem = "stalled: the round trips to both followers are too long; check their links";

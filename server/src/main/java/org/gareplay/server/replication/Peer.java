@@ -17,6 +17,7 @@ final class Peer {
   /** The size of the peer's durable log, which only grows while its disk is intact. */
   long witnessedBytes;
 
+  int receivedBlobCount;
   boolean foreign;
 
   /** Whether the peer is foreign because its match was retired in this replica's directory. */

@@ -111,6 +111,7 @@ final class PeerMonitor {
             store.getDamage(),
             store.getState().getRunningId(),
             retirement.getLastRetiredId(),
+            peer.receivedBlobCount,
             listOwnFlags(replicaId));
     context.sendControlToReplica(replicaId, status.toMessage());
   }
@@ -187,6 +188,9 @@ final class PeerMonitor {
         status.flags().contains(Flag.STARTED_WITH_DECLARATION),
         status.flags().contains(Flag.CAUGHT_UP));
     peer.heardAtUs = context.getNowUs();
+    if (peer.status != null && status.receivedBlobCount() > peer.status.receivedBlobCount()) {
+      progress.markBlobDelivered();
+    }
     peer.status = status;
     if (peer.position == null || peer.position.isAtLeast(status.position())) {
       peer.position = status.position();

@@ -17,6 +17,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param damage see {@link LogStore#getDamage}
  * @param runningId see {@link LogReader.State#getRunningId}
  * @param retiredId see {@link MatchRetirement#getLastRetiredId}
+ * @param receivedBlobCount the number of blobs that the sender has got from the receiver
  * @param flags the sender's {@link Flag}s
  */
 record PeerStatus(
@@ -33,6 +34,7 @@ record PeerStatus(
     LogDamage damage,
     long runningId,
     long retiredId,
+    int receivedBlobCount,
     Set<Flag> flags) {
   /** The wire code of a flag is its position in this list. */
   enum Flag {
@@ -80,6 +82,7 @@ record PeerStatus(
         LogDamage.readFrom(in),
         in.readInt64(),
         in.readInt64(),
+        in.readInt32(),
         readFlags(in));
   }
 
@@ -99,7 +102,7 @@ record PeerStatus(
     damage
         .writeTo(out.writeInt8(excludedId).writeInt8(lostId))
         .writeInt64(runningId)
-        .writeInt64(retiredId);
+        .writeInt64(retiredId).writeInt32(receivedBlobCount);
     EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));
     return out.toByteArray();
   }

@@ -91,6 +91,11 @@ public final class HttpService implements AutoCloseable {
   public HttpService(
       Address address, int publicPort, KeyDirectory keys, Consumer<JavalinConfig> customizer)
       throws IOException {
+    this(address, publicPort, computePublicConnectionLimit(), keys, customizer);
+  }
+
+  HttpService(Address address, int publicPort, int publicConnectionLimit, KeyDirectory keys, Consumer<JavalinConfig> customizer)
+      throws IOException {
     this.address = address;
     this.publicPort = publicPort;
     SslContextFactory.Server tls = address.usesTls() ? new SslContextFactory.Server() : null;
@@ -109,7 +114,7 @@ public final class HttpService implements AutoCloseable {
                       createConnector(server, server.getThreadPool(), configuration, address, tls));
               if (publicPort != 0) {
                 config.jetty.addConnector(
-                    (server, configuration) -> createPublicConnector(server, configuration, tls));
+                    (server, configuration) -> createPublicConnector(server, configuration, publicConnectionLimit, tls));
               }
               config.jetty.modifyServer(
                   server -> {
@@ -125,9 +130,18 @@ public final class HttpService implements AutoCloseable {
     new UptimeMetrics().bindTo(registry);
   }
 
-  /** The public port has its own threads, and at most half of the file descriptors and the heap. */
+  /** The public port gets at most half of the file descriptors and the heap. */
+  private static int computePublicConnectionLimit() {
+    long fileLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    long heapLimit = Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION;
+    return (int) Math.min(fileLimit, heapLimit) / 2;
+  }
+
+  /** The public port has its own threads. */
   private ServerConnector createPublicConnector(
-      Server server, HttpConfiguration configuration, SslContextFactory.@Nullable Server tls) {
+      Server server, HttpConfiguration configuration, int connectionLimit, SslContextFactory.@Nullable Server tls) {
     ServerConnector connector =
         createConnector(
             server,
@@ -135,12 +149,7 @@ public final class HttpService implements AutoCloseable {
             configuration,
             getPublicAddress(),
             tls);
-    long fileLimit =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount();
-    long heapLimit = Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION;
-    NetworkConnectionLimit limit =
-        new NetworkConnectionLimit((int) Math.min(fileLimit, heapLimit) / 2, connector);
+    NetworkConnectionLimit limit = new NetworkConnectionLimit(connectionLimit, connector);
     limit.setEndPointIdleTimeout(OVERLOAD_IDLE_TIMEOUT_MS);
     server.addBean(limit);
     return connector;

@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.storage.Directories;
+import org.gareplay.media.Mp4Writer;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.MatchState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +92,63 @@ class ApiConsistencyTest {
     client.sendRequest("PUT", "streams/live/title", Map.of("title", "Main"));
     assertThat(client.sendRequest("GET", "streams/live/segments", null).path("segments"))
         .hasSize(2);
+  }
+
+  @Test
+  void shouldExportEverySegmentAlthoughTheFirstReplicaLags() throws Exception {
+    origins.publishRecording("lagging", recording);
+    OriginApiClient client = new OriginApiClient(origins.venue, origins.keys);
+    origins.isolatedIds.add(0);
+    origins.publishRecording("lagging", recording);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new VideoDownloader(client, 0).downloadStream("lagging", 0, output);
+
+    assertThat(output.toByteArray()).isEqualTo(joinSegments("lagging", 2));
+  }
+
+  /** Like a replica with a full disk, it lists a segment whose file it cannot get. */
+  @Test
+  void shouldExportASegmentThatTheListingReplicaLacks() throws Exception {
+    origins.publishRecording("lacking", recording);
+    origins.requestAsOperator(0, "GET streams/lacking/segments");
+    List<Path> earlierFiles = Directories.listEntries(origins.getDataDirectory(0));
+    origins.publishRecording("lacking", recording);
+    byte[] expected = joinSegments("lacking", 2);
+    origins.requestAsOperator(0, "GET streams/lacking/segments");
+    List<Path> lastFiles = new ArrayList<>();
+    LoopbackOrigins.waitUntil(
+        () ->
+            lastFiles.addAll(
+                Directories.listEntries(origins.getDataDirectory(0)).stream()
+                    .filter(file -> file.getFileName().toString().startsWith("segment-"))
+                    .filter(file -> !earlierFiles.contains(file))
+                    .toList()));
+    ByteArrayOutputStream output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            origins.isolatedIds.add(0);
+            lastFiles.forEach(file -> file.toFile().delete());
+            super.write(bytes, offset, length);
+          }
+        };
+    new VideoDownloader(new OriginApiClient(origins.venue, origins.keys), 0)
+        .downloadStream("lacking", 0, output);
+
+    assertThat(output.toByteArray()).isEqualTo(expected);
+    assertThat(origins.servers[0].getReplica().getStatus().replica().missingFileCount()).isPositive();
+  }
+
+  private static byte[] joinSegments(String stream, int expectedCount) throws Exception {
+    String route = "GET streams/" + stream + "/segments";
+    List<String> numbers = origins.requestAsOperator(1, route).findValuesAsText("segment");
+    assertThat(numbers).hasSize(expectedCount);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Mp4Writer writer = new Mp4Writer(output);
+    for (String number : numbers) {
+      writer.writeSegment(origins.sendRequest(1, origins.adminToken, route + "/" + number).body());
+    }
+    return output.toByteArray();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.ReleaseFixture.downloadLiveHashes;
 
@@ -32,34 +34,17 @@ class Release1b9a51d0FixtureTest {
   }
 
   @Test
-  void shouldServeTheStoredMatchFromEveryReplica() throws Exception {
-    assertServesStoredMatch();
-  }
-
-  @Test
-  void shouldRestoreTheBackup() throws Exception {
-    fixture.restoreBackup(23);
-    assertServesStoredMatch();
-  }
-
-  @Test
   void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
-    List<String> expectedHashes = fixture.readExpected("segments-0").findValuesAsText("sha256");
-    expectedHashes.addAll(fixture.readSpooledHashes());
-    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      List<Manifest> manifests =
-          origins.publishRecording(
-              "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
-      expectedHashes.add(manifests.get(manifests.size() - 1).sha256().toString());
-    }
-    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      for (int id = 0; id < 3; id++) {
-        assertThat(downloadLiveHashes(origins, id, 0)).hasSize(21).isEqualTo(expectedHashes);
-      }
-    }
+    fixture.assertContinuesMatch("segments-0", origins -> {},
+      (origins, id) -> assertThat(downloadLiveHashes(origins, id, 0)).hasSize(21));
   }
 
-  private void assertServesStoredMatch() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldServeTheStoredMatchFromEveryReplica(boolean restored) throws Exception {
+    if (restored) {
+      fixture.restoreBackup(23);
+    }
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       for (int id = 0; id < 3; id++) {
         fixture.assertServesMatch(origins, id, "upload-27eeae3950");

@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.ReleaseFixture.downloadLiveHashes;
 
@@ -34,40 +36,23 @@ class Release81c4eb3FixtureTest {
   }
 
   @Test
-  void shouldServeTheStoredMatchFromEveryReplica() throws Exception {
-    assertServesStoredMatch();
-  }
-
-  @Test
-  void shouldRestoreTheBackup() throws Exception {
-    fixture.restoreBackup(23);
-    assertServesStoredMatch();
-  }
-
-  @Test
   void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
-    List<String> expectedHashes = fixture.readExpected("segments-0").findValuesAsText("sha256");
-    expectedHashes.addAll(fixture.readSpooledHashes());
-    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      List<Manifest> manifests =
-          origins.publishRecording(
-              "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
-      assertThat(manifests).hasSize(4);
-      expectedHashes.add(manifests.get(3).sha256().toString());
+    assertThat(fixture.readSpooledHashes()).hasSize(3);
+    fixture.assertContinuesMatch("segments-0",
+      origins -> {
       origins.requestAsOperator(0, "POST clips/upload-84a6fd9efe/approve");
       origins.requestAsOperator(0, "POST clips/cut/withdraw");
-    }
-    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      for (int id = 0; id < 3; id++) {
-        assertThat(downloadLiveHashes(origins, id, 0)).isEqualTo(expectedHashes);
-        assertThat(
-                origins.requestAsOperator(id, "GET clips?state=published").findValuesAsText("name"))
-            .containsExactly("feed-cut", "upload-84a6fd9efe", "upload", "live-0-11");
-      }
-    }
+      },
+      (origins, id) -> assertThat(ReleaseFixture.listPublishedClips(origins, id))
+            .containsExactly("feed-cut", "upload-84a6fd9efe", "upload", "live-0-11"));
   }
 
-  private void assertServesStoredMatch() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldServeTheStoredMatchFromEveryReplica(boolean restored) throws Exception {
+    if (restored) {
+      fixture.restoreBackup(23);
+    }
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       for (int id = 0; id < 3; id++) {
         fixture.assertServesMatch(origins, id, "upload-84a6fd9efe");

@@ -1,5 +1,8 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.protocol.record.Manifest;
+import org.assertj.core.api.ThrowingConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,6 +29,10 @@ import org.gareplay.server.transport.KeyDirectory;
  * handshake, so the expiry of their certificates has no effect.
  */
 final class ReleaseFixture {
+  interface ReplicaAssertion {
+    void checkReplica(LoopbackOrigins origins, int id) throws Exception;
+  }
+
   private final Path directory;
 
   private ReleaseFixture(Path directory) {
@@ -126,6 +133,37 @@ final class ReleaseFixture {
         .isEqualTo(readClipHashes(origins, id, pendingUpload));
     assertThat(readClipHashes(origins, id, "feed-cut")).hasSize(1);
     assertThat(origins.requestAsOperator(id, "GET status").path("key_index").asInt()).isOne();
+  }
+
+  /**
+   * Sends the spool and one new segment, and runs {@code commands}. Then it restarts the replicas,
+   * checks the live stream on each, and runs {@code assertion}.
+   *
+   * @param expectedName the release's listing of the live stream
+   */
+  void assertContinuesMatch(
+      String expectedName, ThrowingConsumer<LoopbackOrigins> commands,
+      ReplicaAssertion assertion) throws Exception {
+    List<String> expectedHashes = readExpected(expectedName).findValuesAsText("sha256");
+    expectedHashes.addAll(readSpooledHashes());
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      List<Manifest> manifests =
+          origins.publishRecording(
+              "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
+      assertThat(manifests).hasSize(readSpooledHashes().size() + 1);
+      expectedHashes.add(manifests.get(manifests.size() - 1).sha256().toString());
+      commands.accept(origins);
+    }
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      for (int id = 0; id < 3; id++) {
+        assertThat(downloadLiveHashes(origins, id, 0)).isEqualTo(expectedHashes);
+        assertion.checkReplica(origins, id);
+      }
+    }
+  }
+
+  static List<String> listPublishedClips(LoopbackOrigins origins, int id) throws Exception {
+    return origins.requestAsOperator(id, "GET clips?state=published").findValuesAsText("name");
   }
 
   /** Replaces the data directories by the backup. */

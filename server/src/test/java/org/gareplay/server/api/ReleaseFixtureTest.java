@@ -65,27 +65,17 @@ class ReleaseFixtureTest {
 
   @Test
   void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
-    List<String> expectedHashes = fixture.readExpected("segments").findValuesAsText("sha256");
-    expectedHashes.addAll(fixture.readSpooledHashes());
-    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      List<Manifest> manifests =
-          origins.publishRecording(
-              "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
-      assertThat(manifests).hasSize(3);
-      expectedHashes.add(manifests.get(2).sha256().toString());
+    assertThat(fixture.readSpooledHashes()).hasSize(2);
+    fixture.assertContinuesMatch("segments",
+      origins -> {
       origins.requestJson(
           0, origins.adminToken, "POST clips", "{'stream':'live','name':'new','first':3,'last':4}");
       origins.requestAsOperator(0, "POST clips/upload-26f6edc759/approve");
       origins.requestAsOperator(0, "POST clips/cut/withdraw");
-    }
-    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
-      for (int id = 0; id < 3; id++) {
-        assertThat(downloadLiveHashes(origins, id, 0)).isEqualTo(expectedHashes);
-        assertThat(readClipHashes(origins, id, "new")).isEqualTo(expectedHashes.subList(3, 5));
-        assertThat(
-                origins.requestAsOperator(id, "GET clips?state=published").findValuesAsText("name"))
-            .containsExactly("new", "upload-26f6edc759", "upload");
-      }
-    }
+      },
+      (origins, id) -> {
+        assertThat(readClipHashes(origins, id, "new")).isEqualTo(downloadLiveHashes(origins, id, 0).subList(3, 5));
+        assertThat(ReleaseFixture.listPublishedClips(origins, id)).containsExactly("new", "upload-26f6edc759", "upload");
+      });
   }
 }

@@ -1,5 +1,8 @@
 package org.gareplay.server.origin;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -29,14 +32,7 @@ class CarriedAccessTest {
     new CarriedAccess(true, IntStream.range(0, ticketCount).boxed().collect(Collectors.toSet()))
         .writeFile(directory);
     try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
-      for (int id : carrierIds.chars().map(digit -> digit - '0').toArray()) {
-        SimulatedDisk disk = new SimulatedDisk();
-        disk.appendBytes(
-            CarriedAccess.FILE_NAME,
-            Files.readAllBytes(directory.resolve(CarriedAccess.FILE_NAME)));
-        cluster.replaceDisk(id, disk);
-        cluster.startNode(id);
-      }
+      startCarriers(cluster, carrierIds);
       cluster.advanceMs(8000);
 
       cluster.assertConverged();
@@ -51,6 +47,44 @@ class CarriedAccessTest {
         assertThat(cluster.getOrigin(id).getStatus().problem()).isNull();
         assertThat(cluster.getOrigin(id).getStatus().keyIndex()).isOne();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12", "02", "01"})
+  void shouldAcceptNoTicketThatAMajorityHasRevoked(String carrierIds) throws IOException {
+    new CarriedAccess(false, Set.of(7)).writeFile(directory);
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      startCarriers(cluster, carrierIds);
+      cluster.nodes.subList(0, 3).forEach(node -> node.sendDelayUs = 30_000);
+      List<Integer> serials = new ArrayList<>();
+      for (int stepCount = 0; stepCount < 400; stepCount++) {
+        for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
+          node.scheduleCall(cluster.nowUs, () -> node.origin.awaitCurrent(
+              cluster.nowUs,
+              result -> {
+                if (result.isOk() && node.origin.getTickets().getMatchId() != 0) {
+                  serials.add(node.origin.getTickets().getSerial(7));
+                }
+              }));
+        }
+        cluster.advanceMs(10);
+        if (cluster.edge.tickets.getMatchId() != 0) {
+          serials.add(cluster.edge.tickets.getSerial(7));
+        }
+      }
+
+      assertThat(serials).containsOnly(1);
+    }
+  }
+
+  private void startCarriers(VirtualCluster cluster, String carrierIds) throws IOException {
+    for (int id : carrierIds.chars().map(digit -> digit - '0').toArray()) {
+      SimulatedDisk disk = new SimulatedDisk();
+      disk.appendBytes(
+          CarriedAccess.FILE_NAME, Files.readAllBytes(directory.resolve(CarriedAccess.FILE_NAME)));
+      cluster.replaceDisk(id, disk);
+      cluster.startNode(id);
     }
   }
 

@@ -166,7 +166,8 @@ class OriginCommandTest {
     cluster.crashNode(VirtualCluster.PUBLISHER);
     cluster.advanceMs(1100);
     executeCommand(new Command.RemoveStream("live"));
-    cluster.advanceMs(1);
+    // The edge's message is due in the same microsecond as the follower's result.
+    cluster.advanceMs(0);
     assertThat(cluster.edge.directory.streams()).isEmpty();
   }
 

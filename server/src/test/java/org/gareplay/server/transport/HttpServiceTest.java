@@ -1,5 +1,6 @@
 package org.gareplay.server.transport;
 
+import java.net.SocketTimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -187,6 +188,29 @@ class HttpServiceTest {
           socket.close();
         }
       }
+    }
+  }
+
+  @Test
+  void shouldLimitOnlyThePublicPortsConnectionsAndCloseIdleOnesAtTheLimit() throws Exception {
+    int publicPort = TestPorts.reservePort();
+    try (HttpService plain =
+            new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, 1, keys, config -> {});
+        Socket idle = new Socket();
+        Socket excess = new Socket();
+        Socket operator = new Socket()) {
+      plain.start();
+      startRequest(idle, publicPort);
+      assertThat(idle.getInputStream().read()).isEqualTo('H');
+      startRequest(excess, publicPort);
+      startRequest(operator, plain.getPort());
+      assertThat(operator.getInputStream().read()).isEqualTo('H');
+
+      excess.setSoTimeout(500);
+      assertThatThrownBy(excess.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+      // Jetty's usual idle timeout is 30 s.
+      excess.setSoTimeout(20_000);
+      assertThat(excess.getInputStream().read()).isEqualTo('H');
     }
   }
 
