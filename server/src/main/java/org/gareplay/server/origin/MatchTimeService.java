@@ -277,6 +277,7 @@ final class MatchTimeService {
             out.writeInt64(nowUs).writeInt64(clock.getWitnessUs(nowUs));
             out.writeInt64(getWallClockMs() - getNowMs());
             out.writeList(state.listUnrecordedDeadlines(), MatchEntry.Deadline::writeDeadline);
+            out.writeBoolean(state.getAccess().hasCarriedAccess());
           });
     }
   }
@@ -289,6 +290,7 @@ final class MatchTimeService {
     long witnessUs = OriginMessage.readTime(in);
     long wallOffsetMs = in.readInt64();
     List<MatchEntry.Deadline> deadlines = readDeadlines(in);
+    boolean accessCarried = in.readBoolean();
     if (!log.isLeader() || term != log.getTerm()) {
       return;
     }
@@ -305,7 +307,10 @@ final class MatchTimeService {
       followerWallLeadMs =
           Math.max(followerWallLeadMs, pongSentUs / 1000 + wallOffsetMs - getWallClockMs());
     }
-    confirmLeadership(pingSentUs, pingTimeMs);
+    // Edges get no key before the log holds the revocations that a majority carries.
+    if (!accessCarried) {
+      confirmLeadership(pingSentUs, pingTimeMs);
+    }
     if (isServing()) {
       log.sendControlMessage(
           replicaId,

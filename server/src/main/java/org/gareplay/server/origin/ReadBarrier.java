@@ -153,7 +153,8 @@ final class ReadBarrier {
   void onPeerRequest(int replicaId, WireReader in) {
     int term = in.readInt32();
     Round round = addLeaderIndex(Round.readFrom(in));
-    if (term == log.getTerm() && round.logIndex != UNKNOWN_INDEX) {
+    // The peer may have missed a revocation of the previous match that this replica carries.
+    if (term == log.getTerm() && round.logIndex != UNKNOWN_INDEX && !access.hasCarriedAccess()) {
       log.sendControlMessage(
           replicaId, out -> round.writeTo(PeerMessageKind.BARRIER_REPLY.writeTo(out)));
     }

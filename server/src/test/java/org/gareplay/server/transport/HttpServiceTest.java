@@ -195,13 +195,16 @@ class HttpServiceTest {
   void shouldLimitOnlyThePublicPortsConnectionsAndCloseIdleOnesAtTheLimit() throws Exception {
     int publicPort = TestPorts.reservePort();
     try (HttpService plain =
-            new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, 1, keys, config -> {});
+            new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, 2, keys, config -> {});
         Socket idle = new Socket();
+        Socket last = new Socket();
         Socket excess = new Socket();
         Socket operator = new Socket()) {
       plain.start();
-      startRequest(idle, publicPort);
-      assertThat(idle.getInputStream().read()).isEqualTo('H');
+      for (Socket socket : List.of(idle, last)) {
+        startRequest(socket, publicPort);
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+      }
       startRequest(excess, publicPort);
       startRequest(operator, plain.getPort());
       assertThat(operator.getInputStream().read()).isEqualTo('H');
