@@ -1,5 +1,7 @@
 package org.gareplay.cli;
 
+import org.gareplay.server.publisher.Publisher;
+import org.gareplay.media.StreamFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,17 +98,7 @@ final class PublishCommand implements Callable<Integer> {
     VenueFile venue = deployment.readVenue();
     try (Camera camera = source.openCamera();
         PublisherClient publisher =
-            drainOnly
-                ? PublisherClient.startDrain(
-                    venue, deployment.getKeys(), stream, spool, this::printSegment)
-                : PublisherClient.start(
-                    venue,
-                    deployment.getKeys(),
-                    stream,
-                    title,
-                    source.getStreamFormat(),
-                    spool,
-                    this::printSegment)) {
+            PublisherClient.start(venue, deployment.getKeys(), stream, drainOnly ? StreamFormat.BASIC : source.getStreamFormat(), spool, this::printSegment, drainOnly ? Publisher::setDrainOnly : created -> created.setTitle(title))) {
       if (camera != null) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCapture(camera), "shutdown"));
         captureSegments(camera, publisher);

@@ -39,10 +39,10 @@ public final class DemoCamera implements AutoCloseable {
             venue,
             keys,
             streamName,
-            TITLES.getOrDefault(streamName, ""),
             camera.getFormat(),
             spoolDirectory,
-            manifest -> firstSegmentSaved.countDown());
+            manifest -> firstSegmentSaved.countDown(),
+ created -> created.setTitle(TITLES.getOrDefault(streamName, "")));
     new Thread(this::publishChunks, "camera-" + streamName).start();
   }
 

@@ -74,51 +74,17 @@ public final class PublisherClient implements AutoCloseable {
       Path spoolDirectory,
       Consumer<Manifest> acknowledgementListener)
       throws IOException {
-    return start(venue, keys, stream, "", format, spoolDirectory, acknowledgementListener);
+    return start(venue, keys, stream, format, spoolDirectory, acknowledgementListener, publisher -> {});
   }
 
   /**
-   * Starts to send what the spool holds. {@code acknowledgementListener} receives the manifest of
-   * each segment's top rendition, and must not block.
+   * Starts to send what the spool holds.
+   *
+   * @param acknowledgementListener receives the manifest of each segment's top rendition, and must
+   *     not block
+   * @param initializer may call {@link Publisher#setTitle} or {@link Publisher#setDrainOnly}
    */
   public static PublisherClient start(
-      VenueFile venue,
-      KeyDirectory keys,
-      String stream,
-      String title,
-      StreamFormat format,
-      Path spoolDirectory,
-      Consumer<Manifest> acknowledgementListener)
-      throws IOException {
-    return startClient(
-        venue,
-        keys,
-        stream,
-        format,
-        spoolDirectory,
-        acknowledgementListener,
-        publisher -> publisher.setTitle(title));
-  }
-
-  /** Starts a publisher that only sends its spool. {@link #addChunk} must not be called. */
-  public static PublisherClient startDrain(
-      VenueFile venue,
-      KeyDirectory keys,
-      String stream,
-      Path spoolDirectory,
-      Consumer<Manifest> acknowledgementListener)
-      throws IOException {
-    return startClient(
-        venue,
-        keys,
-        stream,
-        StreamFormat.BASIC,
-        spoolDirectory,
-        acknowledgementListener,
-        Publisher::setDrainOnly);
-  }
-
-  private static PublisherClient startClient(
       VenueFile venue,
       KeyDirectory keys,
       String stream,
