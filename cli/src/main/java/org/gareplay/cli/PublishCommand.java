@@ -1,7 +1,5 @@
 package org.gareplay.cli;
 
-import org.gareplay.server.publisher.Publisher;
-import org.gareplay.media.StreamFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,10 +14,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Packager;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.api.SegmentView;
 import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.origin.Names;
+import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.VenueFile;
@@ -98,7 +98,14 @@ final class PublishCommand implements Callable<Integer> {
     VenueFile venue = deployment.readVenue();
     try (Camera camera = source.openCamera();
         PublisherClient publisher =
-            PublisherClient.start(venue, deployment.getKeys(), stream, drainOnly ? StreamFormat.BASIC : source.getStreamFormat(), spool, this::printSegment, drainOnly ? Publisher::setDrainOnly : created -> created.setTitle(title))) {
+            PublisherClient.start(
+                venue,
+                deployment.getKeys(),
+                stream,
+                drainOnly ? StreamFormat.BASIC : source.getStreamFormat(),
+                spool,
+                this::printSegment,
+                drainOnly ? Publisher::setDrainOnly : created -> created.setTitle(title))) {
       if (camera != null) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCapture(camera), "shutdown"));
         captureSegments(camera, publisher);

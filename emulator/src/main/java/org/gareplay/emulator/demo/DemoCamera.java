@@ -42,7 +42,7 @@ public final class DemoCamera implements AutoCloseable {
             camera.getFormat(),
             spoolDirectory,
             manifest -> firstSegmentSaved.countDown(),
- created -> created.setTitle(TITLES.getOrDefault(streamName, "")));
+            created -> created.setTitle(TITLES.getOrDefault(streamName, "")));
     new Thread(this::publishChunks, "camera-" + streamName).start();
   }
 

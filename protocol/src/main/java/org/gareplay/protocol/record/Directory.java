@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedIds the archived streams that an operator stopped while {@code streams} was full
  * @param removedId the stream that this version removes from {@code stoppedIds} for good, or 0
  */
-public record Directory(long version, long matchId, int playoutDelayMs, List<Entry> streams, List<Integer> stoppedIds, int removedId)
+public record Directory(
+    long version,
+    long matchId,
+    int playoutDelayMs,
+    List<Entry> streams,
+    List<Integer> stoppedIds,
+    int removedId)
     implements RecordBody {
   public static final int MAX_STREAM_COUNT = 16;
   public static final int MAX_NAME_BYTES = 48;

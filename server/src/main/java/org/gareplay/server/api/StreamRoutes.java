@@ -137,9 +137,7 @@ final class StreamRoutes {
                     streamId,
                     match.listStreamIds(name),
                     segments.stream()
-                        .map(
-                            segment ->
-                                describeSegment(match, name, segment))
+                        .map(segment -> describeSegment(match, name, segment))
                         .toList())));
   }
 

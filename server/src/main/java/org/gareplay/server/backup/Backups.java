@@ -1,6 +1,5 @@
 package org.gareplay.server.backup;
 
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
@@ -137,7 +137,9 @@ public final class Backups {
       return false;
     }
     List<StoredMatch> current =
-        matches.stream().filter(match -> matches.stream().noneMatch(match::isSupersededBy)).toList();
+        matches.stream()
+            .filter(match -> matches.stream().noneMatch(match::isSupersededBy))
+            .toList();
     return current.stream().anyMatch(StoredMatch::isComplete)
         || current.stream().map(match -> match.getConfig().replicaId()).distinct().count() > 1;
   }

@@ -157,7 +157,8 @@ final class CommandService {
         && (streams.isDirectoryOutdated() || access.needsDirectory())
         && log.findSpaceProblem(false) == null) {
       proposeChange(
-          new Change(drawMaintenanceId(), streams.signDirectory(state.getDirectory().streams()), null)
+          new Change(
+                  drawMaintenanceId(), streams.signDirectory(state.getDirectory().streams()), null)
               .withAccess(access.planFirstKey()));
     }
     if (committingRequestId == 0 && access.isReleaseDue() && log.findSpaceProblem(false) == null) {

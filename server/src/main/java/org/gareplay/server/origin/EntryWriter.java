@@ -1,11 +1,11 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.protocol.record.SegmentId;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;

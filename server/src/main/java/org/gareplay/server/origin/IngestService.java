@@ -453,7 +453,8 @@ final class IngestService {
     for (PublisherSession session : sessionsByStream.values()) {
       while (!session.published.isEmpty()) {
         CompleteSegment oldest = session.published.element();
-        if (!acknowledgeSegment(session.client, oldest.token(), oldest.result().segment().getId())) {
+        if (!acknowledgeSegment(
+            session.client, oldest.token(), oldest.result().segment().getId())) {
           break;
         }
         session.published.remove();

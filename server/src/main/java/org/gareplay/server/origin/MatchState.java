@@ -177,7 +177,8 @@ public final class MatchState {
 
   /** Returns whether this replica may sign the manifests of a saved segment. */
   public boolean hasKnownDeadline(SegmentId segment) {
-    return hasRecordedDeadline(segment) || unrecordedDeadlinesMs.containsKey(segment.withRendition(0));
+    return hasRecordedDeadline(segment)
+        || unrecordedDeadlinesMs.containsKey(segment.withRendition(0));
   }
 
   /** Returns the deadline of a saved live segment, or 0 if this replica knows of none. */
@@ -206,7 +207,9 @@ public final class MatchState {
 
   Directory.@Nullable Entry findStream(String name) {
     Directory.Entry former = streamHistory.findFormerStream(Names.checkStreamName(name));
-    return former != null && isArchived(former) ? describeArchived(former) : getDirectory().findStream(name);
+    return former != null && isArchived(former)
+        ? describeArchived(former)
+        : getDirectory().findStream(name);
   }
 
   /** Returns the latest stream of that name, also if it was removed or withdrawn. */
@@ -222,7 +225,10 @@ public final class MatchState {
 
   /** Returns the ended cameras that have left the directory without an operator, oldest first. */
   public List<Directory.Entry> listArchivedStreams() {
-    return streamHistory.listFormerStreams().stream().filter(this::isArchived).map(this::describeArchived).toList();
+    return streamHistory.listFormerStreams().stream()
+        .filter(this::isArchived)
+        .map(this::describeArchived)
+        .toList();
   }
 
   private Directory.Entry describeArchived(Directory.Entry former) {

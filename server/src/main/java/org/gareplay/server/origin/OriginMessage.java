@@ -67,7 +67,9 @@ public sealed interface OriginMessage {
               Capture.readFrom(in),
               in.readBoolean(),
               readChunk(in));
-      case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class), CommitReceipt.readFrom(in));
+      case 4 ->
+          new Acknowledgement(
+              in.readInt64(), readRecord(in, Manifest.class), CommitReceipt.readFrom(in));
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
       case 6 ->
           new Subscription(
@@ -364,7 +366,8 @@ public sealed interface OriginMessage {
   }
 
   /** Confirms that a segment is durable on a majority. */
-  record Acknowledgement(long segmentToken, SignedRecord manifest, CommitReceipt receipt) implements OriginMessage {
+  record Acknowledgement(long segmentToken, SignedRecord manifest, CommitReceipt receipt)
+      implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       receipt.writeTo(writer.writeInt8(4).writeInt64(segmentToken).writeBlob(manifest.getBytes()));

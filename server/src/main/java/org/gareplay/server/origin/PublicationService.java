@@ -15,8 +15,8 @@ import org.gareplay.server.replication.ReplicatedLog;
  * Publishes what the log has committed: it signs the deadlines of live segments, and the timeline.
  *
  * <p>A deadline is chosen after the commit. Its entry is written before the manifest leaves, and
- * the followers hear of it at once, so the next leader keeps it. A segment that no leader is known to have published gets
- * the whole playout delay from the next one.
+ * the followers hear of it at once, so the next leader keeps it. A segment that no leader is known
+ * to have published gets the whole playout delay from the next one.
  */
 final class PublicationService {
   private final OriginHost host;

@@ -1,8 +1,7 @@
 package org.gareplay.server.origin;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.replication.BlobId;
@@ -10,6 +9,7 @@ import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StorageFormatException;
+import org.jspecify.annotations.Nullable;
 
 /** The match that a replica would load from a data directory. Reading it changes no file. */
 public final class StoredMatch {

@@ -1,6 +1,5 @@
 package org.gareplay.server.origin;
 
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,8 @@ final class StreamHistory {
         if (removed) {
           stops.clear();
           startMs = Long.MIN_VALUE;
-          formerStreamsByName.computeIfPresent(entry.name(), (name, former) -> former.withStopped(true));
+          formerStreamsByName.computeIfPresent(
+              entry.name(), (name, former) -> former.withStopped(true));
         }
         stops.put(startMs, timeMs);
       }

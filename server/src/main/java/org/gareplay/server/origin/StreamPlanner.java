@@ -1,11 +1,11 @@
 package org.gareplay.server.origin;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.gareplay.media.StreamFormat;
@@ -195,7 +195,8 @@ final class StreamPlanner {
   }
 
   private static boolean fitsDirectory(List<Directory.Entry> streams) {
-    return streams.size() <= Directory.MAX_STREAM_COUNT && countTextBytes(streams) <= MAX_TEXT_BYTES;
+    return streams.size() <= Directory.MAX_STREAM_COUNT
+        && countTextBytes(streams) <= MAX_TEXT_BYTES;
   }
 
   SignedRecord replaceStream(Directory.Entry entry) {
@@ -250,11 +251,13 @@ final class StreamPlanner {
     return signDirectory(matchId != 0 ? matchId : drawMatchId(), streams, copyStoppedIds(), 0);
   }
 
-  private SignedRecord signDirectory(long matchId, List<Directory.Entry> streams, Set<Integer> stoppedIds, int removedId) {
+  private SignedRecord signDirectory(
+      long matchId, List<Directory.Entry> streams, Set<Integer> stoppedIds, int removedId) {
     streams.forEach(entry -> stoppedIds.remove(entry.streamId()));
     long version = Math.max(state.getDirectory().version() + 1, time.getWallClockMs());
     Directory directory =
-        new Directory(version, matchId, playoutDelayMs, streams, List.copyOf(stoppedIds), removedId);
+        new Directory(
+            version, matchId, playoutDelayMs, streams, List.copyOf(stoppedIds), removedId);
     try {
       return state.getSigner().signRecord(directory, time.getNowMs());
     } catch (IllegalArgumentException e) {

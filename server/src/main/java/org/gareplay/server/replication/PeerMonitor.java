@@ -125,8 +125,7 @@ final class PeerMonitor {
   private boolean hasOwnFlag(Flag flag, int receiverId) {
     return switch (flag) {
       case DISK_FULL -> freeBytes < RESERVED_BYTES;
-      case HEALTHY ->
-          isVoting() && logs.coversPeerLogs(store.getLastPosition()) && !isDegraded();
+      case HEALTHY -> isVoting() && logs.coversPeerLogs(store.getLastPosition()) && !isDegraded();
       case TRUSTED -> store.isTrusted();
       case CAUGHT_UP -> caughtUp;
       case DECLARED_CURRENT -> isDeclarationInForce();
@@ -429,7 +428,9 @@ final class PeerMonitor {
   }
 
   private boolean isDegraded() {
-    return freeBytes < RESERVED_BYTES || context.getSyncDurationUs() > STALLED_SYNC_US || progress.hasStalledRecently();
+    return freeBytes < RESERVED_BYTES
+        || context.getSyncDurationUs() > STALLED_SYNC_US
+        || progress.hasStalledRecently();
   }
 
   /** Returns the replicas whose full disks keep this one from storing a blob on a majority. */

@@ -102,7 +102,8 @@ record PeerStatus(
     damage
         .writeTo(out.writeInt8(excludedId).writeInt8(lostId))
         .writeInt64(runningId)
-        .writeInt64(retiredId).writeInt32(receivedBlobCount);
+        .writeInt64(retiredId)
+        .writeInt32(receivedBlobCount);
     EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));
     return out.toByteArray();
   }

@@ -26,7 +26,8 @@ public final class ReplicatedLog {
 
   /**
    * Saved video is served only while the leader can log the time and release keys. This leaves room
-   * in {@link RaftDriver#LOG_CAPACITY} for as many exempt entries, and for the entry that starts each further term.
+   * in {@link RaftDriver#LOG_CAPACITY} for as many exempt entries, and for the entry that starts
+   * each further term.
    */
   private static final int MAX_MAINTENANCE_ENTRY_COUNT = 2_090_000;
 

@@ -74,7 +74,8 @@ public final class PublisherClient implements AutoCloseable {
       Path spoolDirectory,
       Consumer<Manifest> acknowledgementListener)
       throws IOException {
-    return start(venue, keys, stream, format, spoolDirectory, acknowledgementListener, publisher -> {});
+    return start(
+        venue, keys, stream, format, spoolDirectory, acknowledgementListener, publisher -> {});
   }
 
   /**

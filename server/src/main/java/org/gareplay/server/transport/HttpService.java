@@ -94,7 +94,12 @@ public final class HttpService implements AutoCloseable {
     this(address, publicPort, computePublicConnectionLimit(), keys, customizer);
   }
 
-  HttpService(Address address, int publicPort, int publicConnectionLimit, KeyDirectory keys, Consumer<JavalinConfig> customizer)
+  HttpService(
+      Address address,
+      int publicPort,
+      int publicConnectionLimit,
+      KeyDirectory keys,
+      Consumer<JavalinConfig> customizer)
       throws IOException {
     this.address = address;
     this.publicPort = publicPort;
@@ -114,7 +119,8 @@ public final class HttpService implements AutoCloseable {
                       createConnector(server, server.getThreadPool(), configuration, address, tls));
               if (publicPort != 0) {
                 config.jetty.addConnector(
-                    (server, configuration) -> createPublicConnector(server, configuration, publicConnectionLimit, tls));
+                    (server, configuration) ->
+                        createPublicConnector(server, configuration, publicConnectionLimit, tls));
               }
               config.jetty.modifyServer(
                   server -> {
@@ -141,7 +147,10 @@ public final class HttpService implements AutoCloseable {
 
   /** The public port has its own threads. */
   private ServerConnector createPublicConnector(
-      Server server, HttpConfiguration configuration, int connectionLimit, SslContextFactory.@Nullable Server tls) {
+      Server server,
+      HttpConfiguration configuration,
+      int connectionLimit,
+      SslContextFactory.@Nullable Server tls) {
     ServerConnector connector =
         createConnector(
             server,

@@ -1,9 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.storage.Directories;
-import org.gareplay.media.Mp4Writer;
-import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.origin.MatchState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,13 +18,17 @@ import java.util.stream.IntStream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.Mp4Writer;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.MatchState;
 import org.gareplay.server.origin.Upload;
+import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,7 +136,8 @@ class ApiConsistencyTest {
         .downloadStream("lacking", 0, output);
 
     assertThat(output.toByteArray()).isEqualTo(expected);
-    assertThat(origins.servers[0].getReplica().getStatus().replica().missingFileCount()).isPositive();
+    assertThat(origins.servers[0].getReplica().getStatus().replica().missingFileCount())
+        .isPositive();
   }
 
   private static byte[] joinSegments(String stream, int expectedCount) throws Exception {

@@ -1,8 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.storage.Directories;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.KeyDirectory;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,7 +1,5 @@
 package org.gareplay.server.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.ReleaseFixture.downloadLiveHashes;
 
@@ -10,12 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the files that release 1b9a51d0 wrote, which has encrypted segments and match tickets. */
 class Release1b9a51d0FixtureTest {
@@ -35,8 +33,10 @@ class Release1b9a51d0FixtureTest {
 
   @Test
   void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
-    fixture.assertContinuesMatch("segments-0", origins -> {},
-      (origins, id) -> assertThat(downloadLiveHashes(origins, id, 0)).hasSize(21));
+    fixture.assertContinuesMatch(
+        "segments-0",
+        origins -> {},
+        (origins, id) -> assertThat(downloadLiveHashes(origins, id, 0)).hasSize(21));
   }
 
   @ParameterizedTest

@@ -1,19 +1,15 @@
 package org.gareplay.server.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.gareplay.server.api.ReleaseFixture.downloadLiveHashes;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the files that release 81c4eb3 wrote. */
 class Release81c4eb3FixtureTest {
@@ -38,13 +34,15 @@ class Release81c4eb3FixtureTest {
   @Test
   void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
     assertThat(fixture.readSpooledHashes()).hasSize(3);
-    fixture.assertContinuesMatch("segments-0",
-      origins -> {
-      origins.requestAsOperator(0, "POST clips/upload-84a6fd9efe/approve");
-      origins.requestAsOperator(0, "POST clips/cut/withdraw");
-      },
-      (origins, id) -> assertThat(ReleaseFixture.listPublishedClips(origins, id))
-            .containsExactly("feed-cut", "upload-84a6fd9efe", "upload", "live-0-11"));
+    fixture.assertContinuesMatch(
+        "segments-0",
+        origins -> {
+          origins.requestAsOperator(0, "POST clips/upload-84a6fd9efe/approve");
+          origins.requestAsOperator(0, "POST clips/cut/withdraw");
+        },
+        (origins, id) ->
+            assertThat(ReleaseFixture.listPublishedClips(origins, id))
+                .containsExactly("feed-cut", "upload-84a6fd9efe", "upload", "live-0-11"));
   }
 
   @ParameterizedTest

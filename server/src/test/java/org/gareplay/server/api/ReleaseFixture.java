@@ -1,8 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.protocol.record.Manifest;
-import org.assertj.core.api.ThrowingConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,9 +11,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.backup.Backups;
+import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Address;
@@ -142,8 +142,8 @@ final class ReleaseFixture {
    * @param expectedName the release's listing of the live stream
    */
   void assertContinuesMatch(
-      String expectedName, ThrowingConsumer<LoopbackOrigins> commands,
-      ReplicaAssertion assertion) throws Exception {
+      String expectedName, ThrowingConsumer<LoopbackOrigins> commands, ReplicaAssertion assertion)
+      throws Exception {
     List<String> expectedHashes = readExpected(expectedName).findValuesAsText("sha256");
     expectedHashes.addAll(readSpooledHashes());
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {

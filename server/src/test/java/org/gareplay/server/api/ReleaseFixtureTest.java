@@ -7,8 +7,6 @@ import static org.gareplay.server.api.ReleaseFixture.readClipHashes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,16 +64,22 @@ class ReleaseFixtureTest {
   @Test
   void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
     assertThat(fixture.readSpooledHashes()).hasSize(2);
-    fixture.assertContinuesMatch("segments",
-      origins -> {
-      origins.requestJson(
-          0, origins.adminToken, "POST clips", "{'stream':'live','name':'new','first':3,'last':4}");
-      origins.requestAsOperator(0, "POST clips/upload-26f6edc759/approve");
-      origins.requestAsOperator(0, "POST clips/cut/withdraw");
-      },
-      (origins, id) -> {
-        assertThat(readClipHashes(origins, id, "new")).isEqualTo(downloadLiveHashes(origins, id, 0).subList(3, 5));
-        assertThat(ReleaseFixture.listPublishedClips(origins, id)).containsExactly("new", "upload-26f6edc759", "upload");
-      });
+    fixture.assertContinuesMatch(
+        "segments",
+        origins -> {
+          origins.requestJson(
+              0,
+              origins.adminToken,
+              "POST clips",
+              "{'stream':'live','name':'new','first':3,'last':4}");
+          origins.requestAsOperator(0, "POST clips/upload-26f6edc759/approve");
+          origins.requestAsOperator(0, "POST clips/cut/withdraw");
+        },
+        (origins, id) -> {
+          assertThat(readClipHashes(origins, id, "new"))
+              .isEqualTo(downloadLiveHashes(origins, id, 0).subList(3, 5));
+          assertThat(ReleaseFixture.listPublishedClips(origins, id))
+              .containsExactly("new", "upload-26f6edc759", "upload");
+        });
   }
 }

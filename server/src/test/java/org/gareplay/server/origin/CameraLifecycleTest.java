@@ -1,7 +1,5 @@
 package org.gareplay.server.origin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
@@ -13,6 +11,8 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The titles and ends of cameras. The cluster's stream {@code live} stands in for a fan's. */
 class CameraLifecycleTest {

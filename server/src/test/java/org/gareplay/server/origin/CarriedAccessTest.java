@@ -1,13 +1,13 @@
 package org.gareplay.server.origin;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
@@ -60,13 +60,16 @@ class CarriedAccessTest {
       List<Integer> serials = new ArrayList<>();
       for (int stepCount = 0; stepCount < 400; stepCount++) {
         for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
-          node.scheduleCall(cluster.nowUs, () -> node.origin.awaitCurrent(
+          node.scheduleCall(
               cluster.nowUs,
-              result -> {
-                if (result.isOk() && node.origin.getTickets().getMatchId() != 0) {
-                  serials.add(node.origin.getTickets().getSerial(7));
-                }
-              }));
+              () ->
+                  node.origin.awaitCurrent(
+                      cluster.nowUs,
+                      result -> {
+                        if (result.isOk() && node.origin.getTickets().getMatchId() != 0) {
+                          serials.add(node.origin.getTickets().getSerial(7));
+                        }
+                      }));
         }
         cluster.advanceMs(10);
         if (cluster.edge.tickets.getMatchId() != 0) {

@@ -1,6 +1,5 @@
 package org.gareplay.server.origin;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
@@ -12,6 +11,7 @@ import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica restarts on an old disk, and only a client knows of the later commits. */
 class CommitReceiptTest {

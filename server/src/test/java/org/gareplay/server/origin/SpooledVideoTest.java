@@ -1,9 +1,9 @@
 package org.gareplay.server.origin;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;

@@ -1,18 +1,18 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.protocol.record.SegmentId;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,7 +243,8 @@ class TimelineTest extends ShortSegmentFixture {
     cluster.messageFilter =
         (receiverId, message) -> {
           if (receiverId == EDGE
-              && OriginMessage.parseMessage(message) instanceof OriginMessage.StoredSegment stored) {
+              && OriginMessage.parseMessage(message)
+                  instanceof OriginMessage.StoredSegment stored) {
             answers.add((Manifest) stored.manifest().getBody());
           }
           return true;

@@ -1,6 +1,5 @@
 package org.gareplay.server.transport;
 
-import java.net.SocketTimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -195,7 +195,8 @@ class HttpServiceTest {
   void shouldLimitOnlyThePublicPortsConnectionsAndCloseIdleOnesAtTheLimit() throws Exception {
     int publicPort = TestPorts.reservePort();
     try (HttpService plain =
-            new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, 2, keys, config -> {});
+            new HttpService(
+                new Address(Address.LOOPBACK_HOST, 0), publicPort, 2, keys, config -> {});
         Socket idle = new Socket();
         Socket last = new Socket();
         Socket excess = new Socket();

@@ -134,7 +134,9 @@ public final class ContentCatalogue {
   public boolean isDistributable(int streamId) {
     Set<String> publishedNames = publishedNamesByStreamId.get(streamId);
     return !directory.isStopped(streamId)
-        && (directory.getRank(streamId) >= 0 || publishedNames == null || !publishedNames.isEmpty());
+        && (directory.getRank(streamId) >= 0
+            || publishedNames == null
+            || !publishedNames.isEmpty());
   }
 
   /** Returns whether {@code record} comes from a replica that has missed a key rotation. */
