@@ -6,7 +6,9 @@
 - **Fix:** None. If A and C committed, a restart of B and of C on an old disk would look exactly like the restart of two
   intact survivors, which resume unaided, and lose those commits. A hung B is thus the same case as an absent one.
   `status` now names the hung disk, and the remedy: start B on an empty directory.
-- **Rejected:** A promise in B's memory, which its restart forgets.
+- **Proof:** In one run, B and C lose power at time T. In another, B's disk hangs at T, A and C commit, all three stop, and C returns on a copy from T.
+  With A unreachable, B and C start on the same bytes in both. They must resume in the first run, and lose acknowledged data if they do in the second.
+- **Rejected:** A promise in B's memory, which its restart forgets. Receipts, which reveal that loss only if their holder is reachable.
 - **Test:** `DegradedDiskTest.shouldIncludeAReturnedReplicaBesideAHungFollower` is expected to fail;
   `shouldNameTheHungDiskThatDelaysAnInclusion` passes.
 - **Cost:** A replica whose fsync has run for 3 s fails `/healthz`.

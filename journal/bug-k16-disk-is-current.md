@@ -9,6 +9,13 @@
   heartbeat of an edge or publisher carries a receipt: the match's incarnation, a committed index and the log's checksum
   there, authenticated with the signing key. Clients return it. A leader that lacks that log marks its directory as
   outdated, and leaves Raft. A receipt of a later term counts only after a majority has confirmed the leader again.
+  A publisher stores each receipt beside its spool before it reports the segment, so its restart keeps the evidence.
 - **Test:** `CommitReceiptTest`; `LostReplicaTest.shouldIgnoreAFlagThatStaysInTheStartCommand`.
-- **Cost:** 28 bytes per heartbeat and answer. A second use of the flag needs a start without it in between. If every
-  client restarts too, no evidence of the lost commits exists, and the match continues without them.
+- **Cost:** 28 bytes per heartbeat and answer. A second use of the flag needs a start without it in between. The
+  publisher writes and syncs 37 bytes per segment, and waits for neither. A fork that acknowledged changes on both sides needs a restore.
+
+## What no fix can reveal
+
+Let every disk, spools included, return to a copy from time T, and every process restart. All inputs then equal those after a power loss at T, in which
+nothing was lost and the match must continue. A program decides alike on equal inputs. Wall clocks do not help, because a power loss can last any time.
+`CommitReceiptTest.shouldRefuseToContinueAfterEveryDiskIsReverted` is expected to fail.
