@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.access.Revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -143,5 +144,21 @@ class StaleServerTest {
     network.runFor(20 * SECOND_US);
 
     assertThat(phone.fetchedSegments).containsExactly(0);
+  }
+
+  @Test
+  void shouldNotLetStaleEdgeOverruleARevocation() {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    preferredEdge.originConnected = false;
+    network.streamSegments(3);
+    origin.publishAccess(new Revocation(phone.id, 1));
+    network.runFor(SECOND_US);
+    phone.playouts.clear();
+
+    network.streamSegments(8);
+
+    assertThat(phone.failures).containsExactly(PhoneListener.Failure.TICKET_REVOKED);
+    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
   }
 }

@@ -214,7 +214,8 @@ public final class Phone implements PhoneNode {
   }
 
   private void onGrant(KeyGrant.Sealed grant, long nonce, boolean stale) {
-    if (records.acceptGrant(grant, nonce, stale)) {
+    // A stale edge may have missed the revocation.
+    if (!(stale && ticketRejected) && records.acceptGrant(grant, nonce, stale)) {
       if (ticketRejected) {
         listener.onRejectionEnded();
       }
