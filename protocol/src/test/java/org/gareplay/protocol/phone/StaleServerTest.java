@@ -1,11 +1,11 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.access.Revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SignedRecord;

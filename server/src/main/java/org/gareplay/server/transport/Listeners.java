@@ -9,6 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -41,7 +42,11 @@ final class Listeners {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tlsContext != null) {
-                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                      SslHandler tls = tlsContext.newHandler(channel.alloc());
+                      // The initializer's timeouts apply. Netty's 10 s would discard the work of
+                      // every handshake in a burst that takes longer, and again for its retries.
+                      tls.setHandshakeTimeoutMillis(0);
+                      channel.pipeline().addLast(tls);
                     }
                     initializer.accept(channel);
                   }

@@ -3,7 +3,9 @@ package org.gareplay.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -47,6 +49,25 @@ class MessageTransportTest {
   @AfterEach
   void stopEventLoop() {
     EventLoops.stopEventLoop(loop);
+  }
+
+  /** A burst of connections can take longer than Netty's own timeout for a handshake. */
+  @Test
+  void leavesAnUnfinishedTlsHandshakeToTheListenersTimeout() throws Exception {
+    BlockingQueue<Long> timeoutsMs = new LinkedBlockingQueue<>();
+    Channel listener =
+        Listeners.bindListener(
+            loop,
+            loop,
+            new Address("localhost", 0),
+            keys,
+            channel ->
+                timeoutsMs.add(
+                    channel.pipeline().get(SslHandler.class).getHandshakeTimeoutMillis()));
+
+    try (Socket unused = TestSockets.openSocket(Listeners.getPort(listener))) {
+      assertThat(timeoutsMs.take()).isZero();
+    }
   }
 
   @ParameterizedTest

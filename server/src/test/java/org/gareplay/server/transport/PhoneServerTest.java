@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class PhoneServerTest {
@@ -77,6 +78,16 @@ class PhoneServerTest {
   }
 
   @Test
+  void closesAConnectionThatNeverFinishesItsTlsHandshake(@TempDir Path directory) throws Exception {
+    KeyGenerator.generateKeys(directory, List.of("localhost"));
+    startServer(Duration.ofMillis(50), "localhost", directory);
+
+    try (Socket socket = TestSockets.openSocket(server.getPort())) {
+      assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
+    }
+  }
+
+  @Test
   void dropsAndCountsMessagesAboveTheRateLimit() throws Exception {
     startServer(Duration.ofMinutes(1));
     Socket socket = connectPhone(NO_TICKET);
@@ -110,10 +121,15 @@ class PhoneServerTest {
 
   /** Starts an echo server for which a message's first byte is an authentic phone identifier. */
   private void startServer(Duration idleTimeout) throws IOException {
+    startServer(idleTimeout, "127.0.0.1", Path.of("unused"));
+  }
+
+  private void startServer(Duration idleTimeout, String host, Path keyDirectory)
+      throws IOException {
     PhoneServer.Options options =
         new PhoneServer.Options(
-            new Address("127.0.0.1", 0),
-            new KeyDirectory(Path.of("unused")),
+            new Address(host, 0),
+            new KeyDirectory(keyDirectory),
             new PhoneServer.Limits(2, 100, 10, 500, 1 << 20, idleTimeout),
             message -> message[0]);
     server =
