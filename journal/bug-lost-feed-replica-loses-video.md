@@ -7,6 +7,8 @@
   next host collects the copies of a majority, and transcodes them from the first unsaved segment before its own recording. A segment's token is its recording's id
   and its position, so the origin saves it once even if both hosts publish it. A host that is not current disconnects its publisher, which would otherwise keep the stream.
 - **Rejected:** A sender that keeps and resends its pieces. It needs the same checkpoint and tokens, and would help no existing sender.
+- **Also fixed:** The independent test of histories found that a resumption deleted the former host's spool while full disks deferred its segments. The new host now
+  has the pieces. Copies first needed 256 MiB of free disk, which refused those pieces; an approved feed now needs 16.
 - **Test:** `FeedDurabilityTest.shouldSaveAcceptedVideoOfALostReplica`, `shouldSaveOnlyTheApprovedVideoOfALostReplicaAtTheEndAndThenDeleteItsCopies`,
   `TransportTest.continuesAFeedFromItsStoredPieces`.
 - **Cost:** Two syncs, a request to each peer and a second read barrier per piece; up to 1 GiB of disk per recording on each replica. The join is exact to one frame,

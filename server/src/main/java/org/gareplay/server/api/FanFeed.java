@@ -153,7 +153,7 @@ final class FanFeed {
 
   /** See {@link FeedInput#appendPiece}. An approved feed's accepted piece is durable. */
   FeedInput.Result appendInput(int offset, byte[] piece) throws IOException {
-    FeedInput.Result result = input.appendPiece(offset, piece);
+    FeedInput.Result result = input.appendPiece(offset, piece, readState() == Clip.State.PUBLISHED);
     if (result == FeedInput.Result.ACCEPTED) {
       idleSeconds.set(0);
       if (readState() == Clip.State.PUBLISHED) {
@@ -179,7 +179,7 @@ final class FanFeed {
 
   /**
    * Must be called once a second. Idle time is counted in these calls, so that neither a pause of
-   * this process nor an outage counts against the sender.
+   * this process, an outage nor a blocked piece counts against the sender.
    *
    * @param available whether this replica accepts pieces now
    */
@@ -194,7 +194,7 @@ final class FanFeed {
       if (available && ++flushSeconds > FLUSH_TIMEOUT_SECONDS) {
         cancelTranscoding();
       }
-    } else if (idleSeconds.updateAndGet(seconds -> available ? seconds + 1 : Math.min(seconds, 0))
+    } else if (idleSeconds.updateAndGet(seconds -> available && !input.isWriting() ? seconds + 1 : Math.min(seconds, 0))
         > IDLE_TIMEOUT_SECONDS) {
       abort("the camera sent no video for " + IDLE_TIMEOUT_SECONDS + " s");
     } else if (currentState == Clip.State.PENDING && ageNs > APPROVAL_TIMEOUT.toNanos()) {

@@ -47,7 +47,7 @@ final class FeedInput {
    *
    * @param offset the piece's position in the recording, or -1 for its end
    */
-  Result appendPiece(int offset, byte[] bytes) throws IOException {
+  Result appendPiece(int offset, byte[] bytes, boolean approved) throws IOException {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
     Piece piece;
@@ -65,7 +65,7 @@ final class FeedInput {
       writing = true;
     }
     try {
-      recording.writeBytes(piece.offset(), bytes);
+      recording.writeBytes(piece.offset(), bytes, approved);
       camera.writeInput(bytes);
       rememberPiece(piece);
       return Result.ACCEPTED;
@@ -73,6 +73,10 @@ final class FeedInput {
       finishWrite();
     }
   }
+
+  synchronized boolean isWriting() {
+ return writing;
+ }
 
   synchronized boolean isEmpty() {
     return writtenBytes == 0 && !writing;

@@ -180,7 +180,7 @@ final class RecordingReplicator implements AutoCloseable {
     Checkpoint checkpoint =
         new Checkpoint(readLong(context, "position_ms"), readLong(context, "timestamp_us"));
     StoredRecording recording = openCopy(context);
-    recording.writeBytes(offset, bytes);
+    recording.writeBytes(offset, bytes, /* approved= */ true);
     long byteCount = recording.getByteCount();
     recording.syncFiles(checkpoint);
     context.json(Map.of("size_bytes", byteCount));

@@ -17,7 +17,7 @@ import org.gareplay.server.origin.OriginMessage;
 /** The transcoded segments of an upload, one file each, so that only one is in memory at a time. */
 final class SegmentFiles extends AbstractList<CaptureChunk> {
   /** Uploads share the disk with the match, and must leave it several minutes of live video. */
-  private static final long MIN_FREE_BYTES = 256 << 20;
+  static final long MIN_FREE_BYTES = 256 << 20;
 
   private final Path directory;
   private int segmentCount;
@@ -27,18 +27,18 @@ final class SegmentFiles extends AbstractList<CaptureChunk> {
     this.directory = directory;
   }
 
-  static void checkFreeSpace(FileStore fileStore, String subject) throws IOException {
-    if (fileStore.getUsableSpace() < MIN_FREE_BYTES) {
+  static void checkFreeSpace(FileStore fileStore, String subject, long minBytes) throws IOException {
+    if (fileStore.getUsableSpace() < minBytes) {
       throw new CommandException(
           CommandResult.Status.DISK_FULL,
-          "disk full: " + subject + " needs " + (MIN_FREE_BYTES >> 20) + " MiB to stay free");
+          "disk full: " + subject + " needs " + (minBytes >> 20) + " MiB to stay free");
     }
   }
 
   @Override
   public boolean add(CaptureChunk segment) {
     try {
-      checkFreeSpace(Files.getFileStore(directory), "an upload");
+      checkFreeSpace(Files.getFileStore(directory), "an upload", MIN_FREE_BYTES);
       Files.write(
           getFile(segmentCount), OriginMessage.writeChunk(new WireWriter(), segment).toByteArray());
     } catch (IOException e) {

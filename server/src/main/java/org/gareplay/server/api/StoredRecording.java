@@ -27,6 +27,9 @@ final class StoredRecording {
   /** Holds 34 minutes in milliseconds, which is twice a feed's limit. */
   private static final int POSITION_BITS = 21;
 
+  /** An approved feed goes on while a full disk defers its segments, but leaves room for the log. */
+  private static final long MIN_APPROVED_FREE_BYTES = 16 << 20;
+
   /**
    * The start of a segment. All earlier video is saved, or must not be published.
    *
@@ -90,12 +93,17 @@ final class StoredRecording {
   }
 
   /** Ignores {@code bytes} if {@code offset} is beyond the end of this copy. */
-  synchronized void writeBytes(long offset, byte[] bytes) throws IOException {
+  synchronized void writeBytes(long offset, byte[] bytes, boolean approved) throws IOException {
     checkExists();
     if (offset > byteCount) {
       return;
     }
-    SegmentFiles.checkFreeSpace(Files.getFileStore(file.resolveSibling("")), "a feed");
+    if (bytes.length > 0) {
+      SegmentFiles.checkFreeSpace(
+          Files.getFileStore(file.resolveSibling("")),
+          "a feed",
+          approved ? MIN_APPROVED_FREE_BYTES : SegmentFiles.MIN_FREE_BYTES);
+    }
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       output.seek(offset);
       output.write(bytes);
@@ -113,7 +121,7 @@ final class StoredRecording {
 
   /** Makes the bytes durable, and also {@code latest} unless it precedes the stored checkpoint. */
   synchronized void syncFiles(Checkpoint latest) throws IOException {
-    writeBytes(byteCount, new byte[0]);
+    writeBytes(byteCount, new byte[0], /* approved= */ true);
     Directories.syncPath(file);
     Checkpoint previous = checkpoint;
     if (previous == null || latest.positionMs() > previous.positionMs()) {

@@ -203,7 +203,7 @@ final class UploadRoutes {
           throw new RequestTimeoutResponse(
               "the upload took longer than " + RECEIVE_TIMEOUT.toMinutes() + " minutes");
         }
-        SegmentFiles.checkFreeSpace(fileStore, "an upload");
+        SegmentFiles.checkFreeSpace(fileStore, "an upload", SegmentFiles.MIN_FREE_BYTES);
         output.write(buffer, 0, length);
       }
     } catch (IOException e) {
