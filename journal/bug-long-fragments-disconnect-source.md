@@ -1,7 +1,8 @@
-# Long MP4 fragments disconnect a healthy source (open)
+# Long MP4 fragments disconnected a healthy source
 
 - **Found by:** The independent review of the ingest fixes.
-- **Symptom:** With 5 s fragments over TCP, 150 of 600 frames were saved. Over HTTP, it takes a first fragment that is shorter than the later ones.
-- **Cause:** The socket's read timeout is set before the format is known, and the decoder's timeout grows only by the first fragment.
-- **Fix:** None yet. A larger `--input-timeout-s` raises both timeouts.
-- **Test:** `SourceRecoveryTest.waitsForTheNextLongFragmentOverTcp`, expected to fail.
+- **Symptom:** With 5 s fragments over TCP, 150 of 600 frames were saved. Over HTTP, it took a first fragment that was shorter than the later ones.
+- **Cause:** The socket's read timeout was set before the format was known, and the decoder's timeout grew only by the first fragment.
+- **Fix:** The decoder alone detects a stall. It allows for the longest fragment so far, and for 15 s until three fragments are alike.
+- **Test:** `SourceRecoveryTest.waitsForTheNextLongFragmentOverTcp`, `FragmentTrackerTest`. The former replaces a test that could only have passed after 31 s.
+- **Cost:** A stalled TCP or SRT source loses the frames that ffmpeg still holds, as the other transports do. A silent connection occupies such a listener for 18 s instead of 3.

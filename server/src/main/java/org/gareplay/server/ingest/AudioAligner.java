@@ -43,6 +43,10 @@ final class AudioAligner {
   private final long minTimeoutUs;
   private final long baseTimeoutUs;
   private @Nullable FragmentTracker fragments;
+
+  /** How far silence trails the video at least, once audio is absent. */
+  private long minSilenceLagUs;
+
   private final Deque<Block> pending = new ArrayDeque<>();
   private long nextTimestampUs;
   private long latestArrivalUs;
@@ -62,8 +66,8 @@ final class AudioAligner {
 
   /**
    * Video waits for absent audio for twice the longest interval between two arrivals, within these
-   * limits, before silence replaces it. Only in a {@code live} source does silence catch up with
-   * the video, at the cost of the first packet of returning audio.
+   * limits, before silence replaces it. In a {@code live} source, silence then trails the video by
+   * no more than returning audio may.
    */
   AudioAligner(boolean live, long minTimeoutUs, long maxTimeoutUs) {
     this.live = live;
@@ -71,9 +75,10 @@ final class AudioAligner {
     baseTimeoutUs = maxTimeoutUs;
   }
 
-  /** Extends each wait by a fragment's duration; see {@link FragmentTracker}. */
-  void expectFragments(long firstFragmentUs) {
-    fragments = new FragmentTracker(firstFragmentUs);
+  /** Declares an audio track, whose packets are {@code batched} or else one frame each. */
+  void expectAudio(boolean batched, @Nullable FragmentTracker tracker) {
+    minSilenceLagUs = batched ? baseTimeoutUs : minTimeoutUs;
+    fragments = tracker;
   }
 
   /** While pictures outrun real time, ffmpeg's audio thread can trail them by a second of video. */
@@ -81,32 +86,11 @@ final class AudioAligner {
     extraTimeoutUs = recent ? MAX_THREAD_LAG_US : 0;
   }
 
-  /** Reports that the source's next frame took {@code durationUs} of real time to arrive. */
-  void addWait(long durationUs, VideoTimeline video) {
-    if (fragments != null) {
-      fragments.addWait(durationUs, video.getEndUs() - Math.max(soundEndUs, latestArrivalUs));
-    }
-  }
-
-  /** Drops the sound of fragments whose pictures preceded the first published one. */
-  void discardEarlierFragments(long firstPictureUs) {
-    if (fragments != null) {
-      pending.removeIf(
-          block ->
-              block.timestampUs() < firstPictureUs - MAX_START_ERROR_US
-                  && block.timestampUs() > firstPictureUs - FragmentTracker.MAX_FRAGMENT_US);
-    }
-  }
-
   /** {@code video} is null before the first picture. */
   void addAudio(long timestampUs, byte[] samples, @Nullable VideoTimeline video) {
     long videoEndUs = video == null ? 0 : video.getEndUs();
     if (timestampUs != DecoderLog.NO_TIMESTAMP) {
       nextTimestampUs = timestampUs;
-    }
-    if (fragments != null && video != null) {
-      fragments.addAudio(
-          videoEndUs - latestArrivalUs, Math.abs(nextTimestampUs - video.getLatestTimestampUs()));
     }
     for (int start = 0; start < samples.length; start += MAX_BLOCK_BYTES) {
       int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
@@ -155,7 +139,7 @@ final class AudioAligner {
   void writeAudio(VideoTimeline video, OutputStream output) throws IOException {
     writePendingBlocks(video, output);
     long endUs = video.getEndUs();
-    long maxTimeoutUs = baseTimeoutUs + (fragments == null ? 0 : fragments.getFragmentUs());
+    long maxTimeoutUs = baseTimeoutUs + (fragments == null ? 0 : fragments.getLongestFragmentUs());
     while (!pending.isEmpty() && endUs - getWaitStartUs() > maxTimeoutUs) {
       Block block = pending.element();
       long blockUs = block.timestampUs() + getNearestOffsetUs(block, video);
@@ -168,18 +152,13 @@ final class AudioAligner {
         break;
       }
     }
+    long lagUs = maxTimeoutUs + MAX_SKEW_US;
     if (fragments != null) {
-      // Silence stays a fragment behind, because the next pictures may be followed by their sound.
-      writeSilence(
-          endUs - (fragments.isAudioAbsent() ? maxTimeoutUs : FragmentTracker.MAX_FRAGMENT_US),
-          output);
-      return;
+      lagUs = pending.isEmpty() ? fragments.getSoundDelayUs() + extraTimeoutUs : lagUs;
+    } else if (live && endUs - getWaitStartUs() > getSilenceTimeoutUs() + extraTimeoutUs) {
+      lagUs = Math.max(minSilenceLagUs, getIntervalTimeoutUs()) - LOOKAHEAD_US;
     }
-    writeSilence(
-        live && endUs - getWaitStartUs() > getSilenceTimeoutUs() + extraTimeoutUs
-            ? endUs + LOOKAHEAD_US
-            : endUs - maxTimeoutUs - MAX_SKEW_US,
-        output);
+    writeSilence(endUs - Math.min(lagUs, Synchroniser.MAX_AUDIO_LAG_US), output);
   }
 
   /** Completes the audio of a video that has ended. */
@@ -250,9 +229,14 @@ final class AudioAligner {
   }
 
   private long getSilenceTimeoutUs() {
-    return pending.isEmpty() && longestIntervalUs > 0
-        ? Math.max(minTimeoutUs, Math.min(baseTimeoutUs, 2 * longestIntervalUs))
-        : baseTimeoutUs;
+    return pending.isEmpty() && longestIntervalUs > 0 ? getIntervalTimeoutUs() : baseTimeoutUs;
+  }
+
+  /** Returns 0 until audio has arrived twice. */
+  private long getIntervalTimeoutUs() {
+    return longestIntervalUs == 0
+        ? 0
+        : Math.max(minTimeoutUs, Math.min(baseTimeoutUs, 2 * longestIntervalUs));
   }
 
   private boolean isCurrentOffset(long offsetUs) {

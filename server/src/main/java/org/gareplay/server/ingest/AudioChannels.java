@@ -58,10 +58,9 @@ public final class AudioChannels {
     return new AudioChannels(
         "aformat=cl="
             + channelCounts
-            + ",channelmap="
+            + ",pan=stereo|c0=c"
             + (left - 1)
-            + "-FL|"
-            + (right - 1)
-            + "-FR:channel_layout=stereo");
+            + "|c1=c"
+            + (right - 1));
   }
 }

@@ -87,12 +87,11 @@ public record CameraInput(
       String name = location.replaceFirst(":.*@", ":***@");
       throw new InvalidVideoException("cannot read " + name + " as a video: No such file");
     }
-    String audioStream = input.audioStream();
-    if (audioTrack != null) {
-      audioStream = audioTrack == 0 ? null : "0:a:" + (audioTrack - 1);
-    }
+    input =
+        audioTrack != null && audioTrack > 0
+            ? input.withAudioTrack(audioTrack, audioChannels)
+            : input.withAudio(audioTrack == null ? input.audioStream() : null, audioChannels);
     return input
-        .withAudio(audioStream, audioChannels)
         .withOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
   }
 
@@ -114,7 +113,9 @@ public record CameraInput(
     }
     List<String> options = new ArrayList<>(formatOptions);
     if (LISTENER_SCHEMES.contains(scheme)) {
-      options.addAll(List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000)));
+      // The format is unknown yet, so only the decoder can tell a stall from a long MP4 fragment.
+      long pauseUs = scheme.equals("rtmp") ? 0 : FragmentTracker.MAX_IRREGULAR_FRAGMENT_US;
+      options.addAll(List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000 + pauseUs)));
     } else if (scheme.equals("rtsp")) {
       options.addAll(List.of("-rtsp_flags", "prefer_tcp"));
     } else if (DATAGRAM_SCHEMES.contains(scheme)) {

@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
 
 import java.io.IOException;
@@ -18,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * source's timestamp.
  */
 final class Decoder implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Decoder.class);
+
   /** Stereo, 16 bits. */
   static final int BYTES_PER_SAMPLE = 4;
 
-  static final String UNUSABLE_AUDIO = " lacks the selected audio, or ffmpeg cannot decode it";
+  static final String UNUSABLE_AUDIO = " has audio that ffmpeg cannot decode";
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
@@ -41,7 +45,10 @@ final class Decoder implements AutoCloseable {
   /** Large, because a full queue of events or audio could hold back an awaited picture. */
   private static final int AUDIO_QUEUE_LENGTH = 8192;
 
-  /** A picture or some audio, with the event that announced it after a wait of {@code waitedUs}. */
+  /**
+   * A picture, some audio or the empty header of a fragment, with the event that announced it after a
+   * wait of {@code waitedUs}.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   record Frame(DecoderLog.Event event, byte[] bytes, long waitedUs) {}
 
@@ -54,7 +61,13 @@ final class Decoder implements AutoCloseable {
   private final Channel<byte[]> pictures = new Channel<>(PICTURE_QUEUE_LENGTH);
   private final Channel<ByteBuffer> audio = new Channel<>(AUDIO_QUEUE_LENGTH);
   private @Nullable ByteBuffer unreadAudio = ByteBuffer.allocate(0);
-  private @Nullable Duration timeout;
+
+  /** Applies until the first picture. */
+  private @Nullable Duration initialTimeout;
+
+  private boolean pictureDecoded;
+  private boolean missingAudioReported;
+  private long maxPauseUs;
   private long waitedNs;
   private long frameWaitNs;
   private final TrackMonitor tracks;
@@ -69,7 +82,7 @@ final class Decoder implements AutoCloseable {
     this.input = input;
     stallTimeout = input.stallTimeout();
     tracks = new TrackMonitor(input.audioStream() != null);
-    timeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
+    initialTimeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
 
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
     try {
@@ -88,6 +101,11 @@ final class Decoder implements AutoCloseable {
   /** Limits the time until the end of the input. */
   void setTimeout(Duration processingTimeout) {
     process.setTimeout(processingTimeout);
+  }
+
+  /** Extends the input's stall timeout by the time for which a healthy source may send nothing. */
+  void setMaxPause(long pauseUs) {
+    maxPauseUs = pauseUs;
   }
 
   /** Returns the input's stream if its URL is {@code pipe:0}. */
@@ -124,7 +142,7 @@ final class Decoder implements AutoCloseable {
     return source;
   }
 
-  /** Returns the longest wait between two pictures, once the input is open; unlimited if null. */
+  /** Returns the usual limit of a wait for a picture, once the input is open; unlimited if null. */
   @Nullable Duration getStallTimeout() {
     return stallTimeout;
   }
@@ -177,8 +195,17 @@ final class Decoder implements AutoCloseable {
     socket.close();
   }
 
+  private @Nullable Duration getPictureTimeout() {
+    Duration configured = input.stallTimeout();
+    if (!pictureDecoded || configured == null || stallTimeout == null) {
+      return initialTimeout;
+    }
+    Duration extended = configured.plusNanos(isFinite() ? 0 : 1000 * maxPauseUs);
+    return extended.compareTo(stallTimeout) > 0 ? extended : stallTimeout;
+  }
+
   private DecoderLog.@Nullable Event takeEvent() throws IOException {
-    Duration limit = Objects.requireNonNullElse(timeout, Duration.ofNanos(Long.MAX_VALUE));
+    Duration limit = Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
     long startNs = System.nanoTime();
     try {
       return events.takeItem(limit.toNanos() - waitedNs);
@@ -200,7 +227,7 @@ final class Decoder implements AutoCloseable {
     }
     if (event instanceof DecoderLog.Picture picture) {
       recordTimestamp(picture.timestampUs());
-      timeout = stallTimeout;
+      pictureDecoded = true;
       waitedNs = 0;
       return pictures.takeItem();
     }
@@ -211,11 +238,17 @@ final class Decoder implements AutoCloseable {
       recordTimestamp(sound.timestampUs());
       return takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
     }
+    if (event instanceof DecoderLog.FragmentHeader) {
+      return new byte[0];
+    }
     if (event instanceof DecoderLog.Opened opened) {
       source = opened.source();
+      if (input.selectsAudioTrack() && !input.findsAudio(source)) {
+        reportMissingAudio("track");
+      }
       audioHash.set(log.getAudioHash());
       if (stallTimeout != null) {
-        timeout = FIRST_PICTURE_TIMEOUT;
+        initialTimeout = FIRST_PICTURE_TIMEOUT;
         stallTimeout = stallTimeout.plusNanos(isFinite() ? 0 : 1000 * source.getFragmentUs());
         if (source.isSegmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
           stallTimeout = MIN_SEGMENTED_TIMEOUT;
@@ -225,6 +258,8 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
       throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
+    } else if (event instanceof DecoderLog.MissingChannel) {
+      reportMissingAudio("channel");
     } else if (event instanceof DecoderLog.UndeclaredAudio
         || event instanceof DecoderLog.ProgramChange) {
       audioHash.incrementAndGet();
@@ -232,6 +267,18 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
     return null;
+  }
+
+  /** A live source goes on with silence, because a new connection would interrupt its video. */
+  private void reportMissingAudio(String part) throws InvalidVideoException {
+    String problem = input.name() + " lacks the selected audio " + part;
+    if (stallTimeout == null) {
+      throw new InvalidVideoException(problem);
+    }
+    if (!missingAudioReported) {
+      missingAudioReported = true;
+      LOGGER.atWarn().addKeyValue("reason", problem).log("publishing video without sound");
+    }
   }
 
   private void recordTimestamp(long timestampUs) {
@@ -268,8 +315,8 @@ final class Decoder implements AutoCloseable {
     List<String> arguments = input.toArguments();
     // -copyts turns off ffmpeg's own repair of timestamps, which only some containers get.
     arguments.addAll(0, formatArguments("-nostdin -nostats -copyts -filter_threads 2"));
-    // Only this level reports a change of an MPEG-TS program.
-    arguments.addAll(0, formatArguments("-loglevel repeat+level+verbose"));
+    // Only this level reports the headers of MP4 fragments.
+    arguments.addAll(0, formatArguments("-loglevel repeat+level+debug"));
     // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
     arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
     arguments.addAll(

@@ -49,8 +49,13 @@ final class DecoderLog {
   private static final Pattern UNUSABLE_AUDIO =
       Pattern.compile(
           FfmpegProcess.LOG_CONTEXT
-              + "\\[(error|fatal)] (Decoder .{0,60}not found for input stream #0:(?<index>\\d{1,4})|Decoding requested, but no decoder"
-              + "|(Stream map|Failed to set value) '0:a|input channel \\S+ not available)");
+              + "\\[(error|fatal)] (Decoder .{0,60}not found for input stream #0:(?<index>\\d{1,4})|Decoding requested, but no decoder)");
+
+  /** The {@code pan} filter reports a muted output as M. */
+  private static final Pattern MISSING_CHANNEL =
+      Pattern.compile("Pure channel mapping detected: (\\d{1,2} )?M");
+
+  private static final String FRAGMENT_HEADER = ", using it for dts";
 
   /** libsrt writes to standard error itself. */
   private static final Pattern SRT_REJECTION =
@@ -62,8 +67,14 @@ final class DecoderLog {
   /** The input is open. */
   record Opened(SourceDescription source) implements Event {}
 
-  /** The selected audio track or channel is absent, or has no decoder. */
+  /** The selected audio track has no decoder. */
   record UnusableAudio() implements Event {}
+
+  /** The audio track lacks a selected channel, which is silent instead. */
+  record MissingChannel() implements Event {}
+
+  /** The MP4 demuxer has read the header of one track in a fragment. */
+  record FragmentHeader() implements Event {}
 
   /** A decoder has refused a packet. */
   record DecodingError(boolean audio) implements Event {}
@@ -151,6 +162,10 @@ final class DecoderLog {
       listener.accept(new DecodingError(source.audioIndexes().contains(streamIndex)));
     } else if (line.contains(PROGRAM_CHANGE)) {
       listener.accept(new ProgramChange());
+    } else if (line.endsWith(FRAGMENT_HEADER)) {
+      listener.accept(new FragmentHeader());
+    } else if (MISSING_CHANNEL.matcher(line).find()) {
+      listener.accept(new MissingChannel());
     }
     for (Matcher token = TOKEN.matcher(line); token.find(); ) {
       parseToken(token);
@@ -168,7 +183,7 @@ final class DecoderLog {
       source = source.withLine(line);
       subtitled = subtitled || line.contains(": Subtitle: ");
       if (line.contains(": Audio: ")) {
-        audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9} kb/s", "").hashCode();
+        audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9}(,| kb/s)", "").hashCode();
       }
     }
   }

@@ -216,7 +216,7 @@ public final class FfmpegCamera implements Camera {
   }
 
   private Pipeline startPipeline(Input connection) throws IOException {
-    Pipeline started = new Pipeline(connection, format, repeatFilter, () -> false, null);
+    Pipeline started = new Pipeline(connection, format, repeatFilter, null);
     muted = connection.audioStream() == null && input.audioStream() != null;
     if (listener != null) {
       listener.setOutput(started.getDecoder().getStandardInput());
@@ -268,7 +268,7 @@ public final class FfmpegCamera implements Camera {
           .addKeyValue("input", input.name())
           .log(
               muted
-                  ? "video resumed without sound; the selected audio is absent or cannot be decoded"
+                  ? "video resumed without sound; the selected audio cannot be decoded"
                   : "video resumed");
     }
   }

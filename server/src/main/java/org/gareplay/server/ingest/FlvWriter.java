@@ -37,6 +37,9 @@ final class FlvWriter implements Closeable {
   /** The sequence header of stereo AAC-LC at 48 kHz, which a sender's own header replaces. */
   private static final byte[] AAC_HEADER = {(byte) 0xaf, 0, 0x11, (byte) 0x90};
 
+  /** A silent frame. Without any, ffmpeg fails at the end, before it returns the last picture. */
+  private static final byte[] AAC_FRAME = {(byte) 0xaf, 1, 0x21, 0x10, 0x04, 0x60, (byte) 0x8c, 0x1c};
+
   private final OutputStream output;
   private final AtomicReference<@Nullable Message> lateAudio;
   private final List<Message> heldMessages = new ArrayList<>();
@@ -107,7 +110,7 @@ final class FlvWriter implements Closeable {
     }
     if (message.type() == AUDIO && assumedAudio != null) {
       if (getAudioFormat(message) != getAudioFormat(assumedAudio)) {
-        lateAudio.set(message);
+        lateAudio.set(getAudioFormat(message) == AAC_FORMAT ? null : message);
         throw new ProtocolException(
             "its audio started late in an unexpected codec; it must connect once more");
       }
@@ -141,6 +144,9 @@ final class FlvWriter implements Closeable {
       Message previous = lateAudio.get();
       assumedAudio = new Message(AUDIO, startMs, previous == null ? AAC_HEADER : previous.body());
       heldMessages.add(0, assumedAudio);
+      if (previous == null) {
+        heldMessages.add(1, new Message(AUDIO, startMs, AAC_FRAME));
+      }
     }
     writeHeldMessages();
   }

@@ -1,59 +1,99 @@
 package org.gareplay.server.ingest;
 
 /**
- * Decides how long the video of an MP4 stream waits for audio. Without seeking, ffmpeg returns all
- * of a fragment's pictures before its sound, and a fragment may be longer than any before it. So
- * audio counts as absent only if the source itself has paused since the pictures that lack it.
+ * Derives from the fragment headers of an MP4 stream how long its sound and its next picture may
+ * take. Without seeking, ffmpeg returns all of a fragment's pictures before its sound. It reports
+ * one header per track, without naming the track, and up to 16 packets ahead of the frames. All
+ * times are video time.
  */
 final class FragmentTracker {
   static final long MAX_FRAGMENT_US = 65_000_000;
 
-  /** Applies until a fragment has been measured. Segments rarely last longer. */
-  private static final long DEFAULT_FRAGMENT_US = 10_000_000;
+  /** The duration that a source's next fragment may have, unless its fragments are all alike. */
+  static final long MAX_IRREGULAR_FRAGMENT_US = 15_000_000;
+
+  private static final int MIN_REGULAR_FRAGMENT_COUNT = 3;
+
+  /** Covers the packets by which a header is reported early. */
+  private static final long MAX_HEADER_LEAD_US = 400_000;
 
   /** A fragment's tracks may end this far apart. */
   private static final long MAX_TRACK_OFFSET_US = 150_000;
 
-  /** More than the decoding of a fragment delays its encoding. */
-  private static final long MAX_DECODING_WAIT_US = 2_000_000;
+  /** Covers the jitter between tracks that have separate fragments. */
+  private static final long MAX_SEPARATE_JITTER_US = 500_000;
 
+  private long videoEndUs;
+  private long headerUs;
+  private long audioArrivalUs;
+  private long audioIntervalUs;
   private long longestFragmentUs;
-  private long latestIntervalUs;
-  private long waitedUs;
-  private boolean audioAbsent;
+  private long shortestFragmentUs = Long.MAX_VALUE;
+  private int fragmentCount;
+  private boolean frameSinceHeader = true;
+  private boolean soundReceived;
+
+  /** Whether some fragment has had both tracks. */
+  private boolean multiplexed;
+
+  /** Whether the latest fragment is known to have one track. */
+  private boolean singleTrack;
 
   /** {@code firstFragmentUs} is 0 if it is unknown. */
   FragmentTracker(long firstFragmentUs) {
     longestFragmentUs = firstFragmentUs;
   }
 
-  /**
-   * Accounts for a block of audio.
-   *
-   * @param intervalUs the video time since the previous block arrived
-   * @param skewUs the distance between the block and the latest picture
-   */
-  void addAudio(long intervalUs, long skewUs) {
-    latestIntervalUs = intervalUs > 0 ? intervalUs : latestIntervalUs;
-    longestFragmentUs =
-        Math.min(MAX_FRAGMENT_US, Math.max(longestFragmentUs, Math.min(latestIntervalUs, skewUs)));
-    waitedUs = 0;
-    audioAbsent = false;
-  }
-
-  /** Accounts for a wait for the source after {@code videoLeadUs} of video without audio. */
-  void addWait(long durationUs, long videoLeadUs) {
-    if (videoLeadUs > MAX_TRACK_OFFSET_US) {
-      waitedUs += durationUs;
-      audioAbsent = waitedUs >= Math.min(MAX_DECODING_WAIT_US, videoLeadUs / 3);
+  void addHeader() {
+    long fragmentUs = videoEndUs - headerUs;
+    if (fragmentUs > 0) {
+      fragmentCount++;
+      shortestFragmentUs = Math.min(shortestFragmentUs, fragmentUs);
     }
+    multiplexed |= !frameSinceHeader;
+    singleTrack = fragmentUs > MAX_HEADER_LEAD_US;
+    frameSinceHeader = false;
+    headerUs = videoEndUs;
   }
 
-  long getFragmentUs() {
-    return longestFragmentUs > 0 ? longestFragmentUs : DEFAULT_FRAGMENT_US;
+  void addPicture(long endUs) {
+    videoEndUs = endUs;
+    frameSinceHeader = true;
+    recordFragment(endUs - headerUs);
   }
 
-  boolean isAudioAbsent() {
-    return audioAbsent;
+  /** {@code skewUs} is the distance between the block and the latest picture. */
+  void addAudio(long skewUs) {
+    audioIntervalUs = videoEndUs > audioArrivalUs ? videoEndUs - audioArrivalUs : audioIntervalUs;
+    audioArrivalUs = videoEndUs;
+    frameSinceHeader = true;
+    soundReceived = true;
+    recordFragment(Math.min(audioIntervalUs, skewUs));
+  }
+
+  long getLongestFragmentUs() {
+    return longestFragmentUs;
+  }
+
+  /** Returns how far before the latest picture's end the sound that is still to come may start. */
+  long getSoundDelayUs() {
+    long separateDelayUs = longestFragmentUs + MAX_SEPARATE_JITTER_US;
+    if (!multiplexed && (soundReceived || videoEndUs <= separateDelayUs)) {
+      return separateDelayUs;
+    }
+    return Math.max(
+        MAX_HEADER_LEAD_US, singleTrack ? 0 : videoEndUs - headerUs + MAX_TRACK_OFFSET_US);
+  }
+
+  /** Returns how long a healthy source may need to record its next fragment. */
+  long getMaxPauseUs() {
+    boolean regular =
+        fragmentCount >= MIN_REGULAR_FRAGMENT_COUNT
+            && longestFragmentUs - shortestFragmentUs <= 2 * MAX_HEADER_LEAD_US;
+    return Math.max(longestFragmentUs, regular ? 0 : MAX_IRREGULAR_FRAGMENT_US);
+  }
+
+  private void recordFragment(long durationUs) {
+    longestFragmentUs = Math.min(MAX_FRAGMENT_US, Math.max(longestFragmentUs, durationUs));
   }
 }

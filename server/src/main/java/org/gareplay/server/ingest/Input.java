@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param trusted whether error messages may quote ffmpeg; false for a fan's input
  * @param options the options that precede {@code -i}
  * @param audioStream the argument of {@code -map} that selects the sound; null for silence
+ * @param audioTrack the number from 1 of that stream if the operator chose it, or else 0
  * @param audioChannels the published channels of that stream
  * @param live whether frames arrive as they are captured, so that a wait for audio adds delay
  * @param stallTimeout the longest wait between two pictures; unlimited if null
@@ -24,6 +25,7 @@ record Input(
     List<String> options,
     String url,
     @Nullable String audioStream,
+    int audioTrack,
     AudioChannels audioChannels,
     boolean live,
     @Nullable Duration stallTimeout,
@@ -42,29 +44,49 @@ record Input(
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
     String url = "file:" + file.toAbsolutePath();
     return new Input(
-        name, trusted, options, url, ANY_AUDIO, AudioChannels.FIRST_PAIR, false, null, false);
+        name, trusted, options, url, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, false, null, false);
   }
 
   /** Returns a live input that may pause for any time, and that is not opened again. */
   static Input ofStream(String name, boolean trusted, List<String> options, String url) {
     return new Input(
-        name, trusted, options, url, ANY_AUDIO, AudioChannels.FIRST_PAIR, true, null, false);
+        name, trusted, options, url, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, true, null, false);
   }
 
   Input withAudio(@Nullable String stream, AudioChannels channels) {
-    return new Input(name, trusted, options, url, stream, channels, live, stallTimeout, listening);
+    return withAudio(stream, channels, 0);
+  }
+
+  /** Selects a track, numbered from 1, or else none: ffmpeg would choose any that it may read. */
+  Input withAudioTrack(int number, AudioChannels channels) {
+    return withAudio("0:a:" + (number - 1) + "?", channels, number)
+        .withOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
+  }
+
+  boolean selectsAudioTrack() {
+    return audioTrack > 0;
+  }
+
+  /** Returns whether {@code source} has the audio track that this input selects. */
+  boolean findsAudio(SourceDescription source) {
+    return audioStream != null && source.audioIndexes().size() >= Math.max(1, audioTrack);
+  }
+
+  private Input withAudio(@Nullable String stream, AudioChannels channels, int track) {
+    return new Input(
+        name, trusted, options, url, stream, track, channels, live, stallTimeout, listening);
   }
 
   Input withStallTimeout(Duration timeout, boolean passive) {
     return new Input(
-        name, trusted, options, url, audioStream, audioChannels, live, timeout, passive);
+        name, trusted, options, url, audioStream, audioTrack, audioChannels, live, timeout, passive);
   }
 
   Input withOptions(List<String> additionalOptions) {
     List<String> all = new ArrayList<>(options);
     all.addAll(additionalOptions);
     return new Input(
-        name, trusted, all, url, audioStream, audioChannels, live, stallTimeout, listening);
+        name, trusted, all, url, audioStream, audioTrack, audioChannels, live, stallTimeout, listening);
   }
 
   /** Returns the options and the URL in a new mutable list. */

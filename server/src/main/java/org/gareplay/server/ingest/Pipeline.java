@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.gareplay.media.CaptureChunk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +41,6 @@ final class Pipeline implements AutoCloseable {
   private final Decoder decoder;
   private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
-  private final BooleanSupplier audioAnnounced;
   private final @Nullable StartPoint start;
   private @Nullable Long startUs;
   private final RewindFilter rewindFilter;
@@ -61,21 +59,19 @@ final class Pipeline implements AutoCloseable {
   private @Nullable CaptureChunk nextChunk;
 
   Pipeline(Input input, VideoFormat format) throws IOException {
-    this(input, format, new RepeatFilter(), () -> false, null);
+    this(input, format, new RepeatFilter(), null);
   }
 
   /**
    * Starts the decoder.
    *
    * @param repeatFilter holds the pictures of the input's earlier connections
-   * @param audioAnnounced whether the MP4 fragment that is arriving is known to have audio
    * @param start null for the first picture
    */
   Pipeline(
       Input input,
       VideoFormat format,
       RepeatFilter repeatFilter,
-      BooleanSupplier audioAnnounced,
       @Nullable StartPoint start)
       throws IOException {
     this.repeatFilter = repeatFilter;
@@ -85,7 +81,6 @@ final class Pipeline implements AutoCloseable {
     this.format = format;
     synchroniser = new Synchroniser(input.live());
     rewindFilter = new RewindFilter(input.name());
-    this.audioAnnounced = audioAnnounced;
     decoder = new Decoder(input, format);
     Thread thread = new Thread(this::runPipeline, "pipeline");
     thread.setDaemon(true);
@@ -165,8 +160,13 @@ final class Pipeline implements AutoCloseable {
 
   private void copyFrames() throws IOException {
     Decoder.Frame frame = decoder.readFrame();
-    if (hasFragmentedAudio()) {
-      synchroniser.expectFragments(decoder.getSource().getFragmentUs());
+    FragmentTracker fragments = new FragmentTracker(decoder.getSource().getFragmentUs());
+    boolean fragmented = input.live() && decoder.getSource().mp4();
+    if (fragmented) {
+      synchroniser.expectFragments(fragments);
+    }
+    if (hasAudio()) {
+      synchroniser.expectAudio(decoder.getSource().hasBatchedAudio());
     }
     if (decoder.getSource().isContinuous()) {
       synchroniser.expectContinuousTimestamps();
@@ -192,7 +192,10 @@ final class Pipeline implements AutoCloseable {
         }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
+      } else if (frame.event() instanceof DecoderLog.FragmentHeader) {
+        fragments.addHeader();
       }
+      decoder.setMaxPause(fragmented ? fragments.getMaxPauseUs() : 0);
     }
   }
 
@@ -207,7 +210,7 @@ final class Pipeline implements AutoCloseable {
   }
 
   private boolean hasAudio() {
-    return input.audioStream() != null && !decoder.getSource().audioIndexes().isEmpty();
+    return input.findsAudio(decoder.getSource());
   }
 
   private boolean hasFragmentedAudio() {
@@ -227,7 +230,6 @@ final class Pipeline implements AutoCloseable {
   }
 
   private void handleWait(long waitedUs) {
-    synchroniser.addWait(audioAnnounced.getAsBoolean() ? 0 : waitedUs);
     SourceDescription source = decoder.getSource();
     if (isUntimed()
         ? waitedUs > MIN_UNTIMED_WAIT_US

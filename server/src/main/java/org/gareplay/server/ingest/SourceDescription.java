@@ -29,7 +29,7 @@ record SourceDescription(
       Pattern.compile("\\[info]   Duration: (?:N/A|(\\d{1,6}):(\\d\\d):(\\d\\d\\.\\d\\d))");
   private static final Pattern START = Pattern.compile("start: (\\d{1,9}\\.\\d{1,6})");
   private static final Pattern STREAM =
-      Pattern.compile("\\[info] +Stream #0:(\\d{1,4})\\S{0,40}: (Audio|Video): ");
+      Pattern.compile("\\[info] +Stream #0:(\\d{1,4})\\S{0,40}(?: \\d+, \\d+/\\d+)?: (Audio|Video): ");
   private static final Pattern SAMPLE_ENTRY =
       Pattern.compile("\\((avc[13]|hvc1|hev1|av01|vp09|mp4v) / ");
   private static final Pattern FRAGMENT_BRAND =
@@ -81,6 +81,11 @@ record SourceDescription(
   /** Returns whether the container has one timeline, so that a gap is a still picture. */
   boolean isContinuous() {
     return List.of("mov", "matroska", "avi").contains(format);
+  }
+
+  /** Returns whether a muxer may collect audio, and send it after the pictures that it covers. */
+  boolean hasBatchedAudio() {
+    return List.of("mpegts", "mpeg", "hls", "rtsp", "rtp", "sdp").contains(format);
   }
 
   /** Returns whether the format has no timestamps, so that ffmpeg assumes 25 frames per second. */

@@ -53,6 +53,7 @@ final class Synchroniser {
   private final AudioAligner audio;
   private volatile @Nullable Output output;
   private byte @Nullable [] previousPicture;
+  private @Nullable FragmentTracker fragments;
   private boolean skipping;
   private long maxStillUs;
 
@@ -69,16 +70,14 @@ final class Synchroniser {
     maxStillUs = MAX_STILL_US;
   }
 
-  /** Declares a live MP4 source. Must precede the first frame. */
-  void expectFragments(long firstFragmentUs) {
-    audio.expectFragments(firstFragmentUs);
+  /** Declares a live MP4 source. Must precede {@link #expectAudio} and the first frame. */
+  void expectFragments(FragmentTracker tracker) {
+    fragments = tracker;
   }
 
-  /** Reports that the source's next frame took {@code durationUs} of real time to arrive. */
-  void addWait(long durationUs) {
-    if (output != null) {
-      audio.addWait(durationUs, output.timeline());
-    }
+  /** See {@link AudioAligner#expectAudio}. Must precede the first frame. */
+  void expectAudio(boolean batched) {
+    audio.expectAudio(batched, fragments);
   }
 
   /** Reports the real time since the latest audio, or else since the first frame. */
@@ -103,6 +102,12 @@ final class Synchroniser {
 
   void addAudio(long timestampUs, byte[] samples) throws IOException {
     Output started = previousPicture == null ? null : output;
+    if (fragments != null) {
+      fragments.addAudio(
+          started == null || timestampUs == DecoderLog.NO_TIMESTAMP
+              ? 0
+              : Math.abs(timestampUs - started.timeline().getLatestTimestampUs()));
+    }
     boolean waiting = audio.hasPendingAudio();
     audio.addAudio(timestampUs, samples, started == null ? null : started.timeline());
     if (started != null && !waiting) {
@@ -121,6 +126,9 @@ final class Synchroniser {
     long maxGapUs = skipping ? 0 : getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs);
     skipping = false;
     VideoTimeline.Placement placement = timeline.addPicture(timestampUs, maxGapUs);
+    if (fragments != null) {
+      fragments.addPicture(timeline.getEndUs());
+    }
     // Audio comes first, because the consumer takes no further pictures while it waits for audio.
     audio.writeAudio(timeline, started.audio());
     started.audio().flush();

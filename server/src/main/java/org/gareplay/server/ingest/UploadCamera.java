@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
@@ -21,9 +20,6 @@ public final class UploadCamera implements Camera {
   /** Lets a feed catch up on the pieces that arrived while ffmpeg started. */
   private static final Duration MAX_LEAD = Duration.ofSeconds(2);
 
-  /** Keeps the scanner near the position that ffmpeg has reached. */
-  private static final int WRITE_BYTES = 1 << 16;
-
   /** Sound may be stored before the picture to which ffmpeg seeks. */
   private static final long SEEK_MARGIN_US = 3_000_000;
 
@@ -31,7 +27,6 @@ public final class UploadCamera implements Camera {
   private final Pipeline pipeline;
   private final OutputStream inputStream;
   private final Pacer pacer = new Pacer();
-  private final FragmentScanner fragments = new FragmentScanner();
 
   private UploadCamera(
       String url, List<String> seekOptions, StreamFormat format, @Nullable StartPoint start)
@@ -45,7 +40,6 @@ public final class UploadCamera implements Camera {
                 .withOptions(seekOptions),
             new VideoFormat(960, 540, format),
             new RepeatFilter(),
-            fragments::hasMultipleTracks,
             start);
     inputStream = pipeline.getDecoder().getStandardInput();
   }
@@ -74,11 +68,7 @@ public final class UploadCamera implements Camera {
   /** Appends to the input. Blocks while the input is far ahead of {@link #readChunk}. */
   public void writeInput(byte[] bytes) throws IOException {
     try {
-      for (int start = 0; start < bytes.length; start += WRITE_BYTES) {
-        byte[] part = Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + WRITE_BYTES));
-        fragments.scanBytes(part);
-        inputStream.write(part);
-      }
+      inputStream.write(bytes);
       inputStream.flush();
     } catch (IOException brokenPipe) {
       throw new InvalidVideoException(INPUT_NAME + " has ended or is not a WebM or MP4 stream");

@@ -161,7 +161,7 @@ class LiveSourceTest {
     }
   }
 
-  private static void assumeProtocol(String scheme) throws IOException {
+  static void assumeProtocol(String scheme) throws IOException {
     try (FfmpegProcess process = new FfmpegProcess("ffmpeg", List.of("-protocols"))) {
       assumeThat(new String(process.getStandardOutput().readAllBytes(), UTF_8))
           .contains(" " + scheme + "\n");

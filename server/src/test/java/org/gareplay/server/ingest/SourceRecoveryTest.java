@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A camera that stalls fails these tests by their timeout. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -282,28 +281,71 @@ class SourceRecoveryTest {
     }
   }
 
+  /** The pause is the cause under test: it exceeds the stall timeout and the first fragment. */
   @Test
-  @ExpectedToFail("The socket's read timeout is chosen before the fragment's duration is known")
-  void waitsForTheNextLongFragmentOverTcp() throws IOException {
-    try (TestSender sender =
-            new TestSender(createStream(30, "-movflags empty_moov -frag_duration 60M -f mp4"));
-        Decoder decoder =
-            new Decoder(
+  void waitsForTheNextLongFragmentOverTcp() throws Exception {
+    byte[] stream =
+        createStream(4, "-g 999 -force_key_frames 0.4 -movflags empty_moov+frag_keyframe -f mp4");
+    int offset = new String(stream, StandardCharsets.ISO_8859_1).lastIndexOf("moof") - 4;
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Pipeline pipeline =
+            new Pipeline(
                 new CameraInput(
-                        sender.getUrl(),
+                        "tcp://127.0.0.1:" + server.getLocalPort(),
                         null,
                         false,
                         false,
                         null,
                         AudioChannels.FIRST_PAIR,
-                        Duration.ofSeconds(1))
+                        Duration.ofMillis(200))
                     .resolveInput(),
                 TestVideos.SMALL_FORMAT)) {
-      assertThatThrownBy(
-              () -> {
-                while (decoder.readFrame() != null) {}
-              })
-          .hasMessageContaining("sent no picture for 31");
+      try (Socket sender = server.accept()) {
+        sender.getOutputStream().write(stream, 0, offset);
+        assertThat(pipeline.peekChunk()).isNotNull();
+        Pacer.sleepUntil(System.nanoTime() + 1_500_000_000L);
+        sender.getOutputStream().write(stream, offset, stream.length - offset);
+      }
+
+      assertThat(
+              Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 2)
+                  .getDurationMs())
+          .isEqualTo(4000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,1", "1,3"})
+  void keepsBothASenderWithoutTheSelectedAudioAndTheNextOne(int track, String channels)
+      throws Exception {
+    int port = LiveSourceTest.findFreePort();
+    List<byte[]> streams =
+        List.of(
+            createStream(2, "-f mpegts"),
+            createStream(2, "-map 0 -map 1 -map 1 -filter:a pan=4.0|c0=c0|c2=c0 -f mpegts"));
+    try (Camera camera =
+        FfmpegCamera.open(
+            new CameraInput(
+                "tcp://127.0.0.1:" + port,
+                null,
+                false,
+                true,
+                track,
+                AudioChannels.parseChannels(channels),
+                Duration.ofHours(1)),
+            TestVideos.SMALL_FORMAT)) {
+      FutureTask<Recording> recording = new FutureTask<>(() -> readSegments(camera, 2));
+      new Thread(recording).start();
+      for (byte[] stream : streams) {
+        try (Socket sender = TestSender.connectWhenListening(port)) {
+          sender.getOutputStream().write(stream);
+          sender.shutdownOutput();
+          assertThat(sender.getInputStream().read()).isNegative();
+        }
+      }
+
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording.get())))
+          .isEqualTo("....#.#.");
     }
   }
 

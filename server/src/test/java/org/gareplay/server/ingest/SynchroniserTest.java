@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays 30 s of a live source whose pictures and audio blocks hold their true capture times. */
 class SynchroniserTest {
@@ -35,7 +34,8 @@ class SynchroniserTest {
   private long audioDelayUs;
   private boolean fragmented;
   private long firstFragmentUs;
-  private long pictureWaitUs;
+  private boolean separateFragments;
+  private boolean batched;
   private long audioAgeUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
@@ -106,9 +106,10 @@ class SynchroniserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 60, 180})
-  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(int picturesPerFragment)
+  @CsvSource({"6,false", "60,false", "180,false", "6,true", "60,true", "180,true"})
+  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(int picturesPerFragment, boolean separate)
       throws IOException {
+    separateFragments = separate;
     fragmented = true;
     picturesPerAudioPacket = picturesPerFragment;
     audioPresent = timeUs -> timeUs < 6 * SECOND_US || timeUs >= 20 * SECOND_US;
@@ -122,6 +123,20 @@ class SynchroniserTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 30, 90})
+  void fragmentsWithoutSoundAreDelayedByAtMostHalfASecond(int picturesPerFragment)
+      throws IOException {
+    fragmented = true;
+    picturesPerAudioPacket = picturesPerFragment;
+    audioPresent = timeUs -> timeUs < 6 * SECOND_US;
+
+    playSource();
+
+    assertThat(audioLagsMs.subList(180, FRAME_COUNT)).allMatch(lagMs -> lagMs < 430);
+    assertSoundInSync(5900, 15);
+  }
+
   @Test
   void waitsForTheAudioThreadDuringABurst() throws IOException {
     audioAgeUs = 0;
@@ -133,25 +148,22 @@ class SynchroniserTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A slowly arriving fragment that is longer than all before it looks like absent audio")
   void keepsTheSoundOfALongerFragmentThatArrivesSlowly() throws IOException {
     fragmented = true;
     firstFragmentUs = SECOND_US;
     picturesPerAudioPacket = 150;
-    pictureWaitUs = 30_000;
     playSource();
     assertSoundInSync(1000, 15);
   }
 
   @Test
-  @ExpectedToFail(
-      "Live video does not wait for absent audio, so a returning packet is already late")
   void keepsTheFirstPacketOfReturningAudio() throws IOException {
+    batched = true;
     picturesPerAudioPacket = 10;
     audioPresent = timeUs -> timeUs >= 10 * SECOND_US + 10_000;
     playSource();
     assertSoundInSync(10_100, 15);
+    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < 500);
   }
 
   @Test
@@ -180,13 +192,19 @@ class SynchroniserTest {
     Synchroniser synchroniser = new Synchroniser(/* live= */ true);
     synchroniser.startOutput(
         30, picture -> pictureIndices.add(ByteBuffer.wrap(picture).getInt()), audio);
+    FragmentTracker fragments = new FragmentTracker(firstFragmentUs);
     if (fragmented) {
-      synchroniser.expectFragments(firstFragmentUs);
+      synchroniser.expectFragments(fragments);
     }
+    synchroniser.expectAudio(batched);
     synchroniser.setAudioAge(audioAgeUs);
     long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;
+      boolean fragmentStart = index > 0 && index % picturesPerAudioPacket == 0;
+      if (fragmentStart && separateFragments && audioPresent.test(nowUs - 1)) {
+        fragments.addHeader();
+      }
       long blockUs;
       while (index % picturesPerAudioPacket == 0
           && (blockUs = sampleCount * SECOND_US / SAMPLE_RATE) + audioDelayUs <= nowUs) {
@@ -195,10 +213,13 @@ class SynchroniserTest {
         }
         sampleCount += SAMPLES_PER_BLOCK;
       }
-      if (index % picturesPerAudioPacket == 0) {
-        synchroniser.addWait(picturesPerAudioPacket * SECOND_US / 40);
+      if (fragmentStart) {
+        fragments.addHeader();
+        long lastUs = (index + picturesPerAudioPacket) * SECOND_US / 30 - 1;
+        if (!separateFragments && (audioPresent.test(nowUs) || audioPresent.test(lastUs))) {
+          fragments.addHeader();
+        }
       }
-      synchroniser.addWait(pictureWaitUs);
       if (pictureSkipped.test(nowUs)) {
         synchroniser.skipPicture();
         continue;

@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import java.net.ConnectException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +17,16 @@ final class TestSender implements AutoCloseable {
   TestSender(byte[] bytes) throws IOException {
     thread = new Thread(() -> serveConnections(bytes), "test-sender");
     thread.start();
+  }
+
+  static Socket connectWhenListening(int port) throws IOException {
+    while (true) {
+      try {
+        return new Socket(InetAddress.getLoopbackAddress(), port);
+      } catch (ConnectException notListening) {
+        Pacer.sleepUntil(System.nanoTime() + 20_000_000);
+      }
+    }
   }
 
   String getUrl() {

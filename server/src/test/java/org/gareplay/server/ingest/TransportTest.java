@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.DataOutputStream;
@@ -37,6 +39,9 @@ class TransportTest {
     FILE,
     UPLOAD,
     TCP,
+    SRT,
+    UDP,
+    RTSP,
     HTTP,
     FEED,
     RTMP,
@@ -59,6 +64,15 @@ class TransportTest {
         "TCP|2|mpegts",
         "TCP|0|mpegts -c:a mp2 -mpegts_m2ts_mode 1",
         "TCP|0|flv",
+        "TCP|0|mpeg -c:a mp2 -b:v 1M -minrate 1M -maxrate 1M -bufsize 500k -nal-hrd cbr",
+        "TCP|0|vob -c:v mpeg2video -b:v 1M -minrate 1M -maxrate 1M -bufsize 500k -c:a ac3",
+        "TCP|0|matroska -live 1",
+        "TCP|0|" + UNEVEN_FRAGMENTS,
+        "TCP|0|mp4 -movflags empty_moov+frag_keyframe+separate_moof",
+        "SRT|0|mpegts",
+        "SRT|2|mpegts",
+        "UDP|0|mpegts",
+        "RTSP|0|mov -c:a pcm_mulaw -ar 8000",
         "HTTP|0|flv",
         "HTTP|0|mp4 -movflags faststart",
         "HTTP|0|" + FRAGMENTS + "200k",
@@ -82,15 +96,18 @@ class TransportTest {
     Path result = TestVideos.saveRecording(directory, transferVideo(transport, source));
     assertThat(NumberedVideo.readFrameIndexes(result).subList(0, 180))
         .isEqualTo(IntStream.range(0, 180).boxed().toList());
-    // Interleaved live video does not wait for absent audio, so a late track's first packet may be
-    // late.
-    boolean undelayed =
-        audioStartSeconds > 0 && List.of(Transport.TCP, Transport.RTMP).contains(transport);
     assertThat(NumberedVideo.describeTone(result))
-        .matches(
-            "\\.{%d}%s#\\.{5}(#{5}\\.{5}){%d}.*"
-                .formatted(
-                    10 * audioStartSeconds, undelayed ? "...." : "####", 5 - audioStartSeconds));
+        .startsWith(".".repeat(10 * audioStartSeconds) + "#####.....".repeat(6 - audioStartSeconds));
+  }
+
+  @Test
+  void keepsTheLastFrameOfAnRtmpSenderWithoutAudio() throws Exception {
+    Path source = createSource(0, "flv -an -t 6");
+
+    Path result = TestVideos.saveRecording(directory, transferVideo(Transport.RTMP, source));
+
+    assertThat(NumberedVideo.readFrameIndexes(result))
+        .isEqualTo(IntStream.range(0, 180).boxed().toList());
   }
 
   @Test
@@ -146,6 +163,7 @@ class TransportTest {
           yield readLocation(sender.getUrl());
         }
       }
+      case SRT, UDP, RTSP -> readPushedStream(transport, source);
       case HTTP -> {
         try (TestWebServer server =
             new TestWebServer(true, name -> Files.readAllBytes(directory.resolve(name)))) {
@@ -164,6 +182,41 @@ class TransportTest {
         new Pipeline(
             new CameraInput(location, null, false).resolveInput(), TestVideos.SMALL_FORMAT)) {
       return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 3);
+    }
+  }
+
+  /** ffmpeg sends {@code source} once the receiver has bound its port. */
+  private static Recording readPushedStream(Transport transport, Path source) throws Exception {
+    int port = LiveSourceTest.findFreePort();
+    String url = transport.name().toLowerCase(Locale.ROOT) + "://127.0.0.1:" + port;
+    Input input =
+        new CameraInput(
+                transport == Transport.SRT ? url + "?mode=listener" : url, null, false)
+            .resolveInput();
+    if (transport == Transport.SRT) {
+      LiveSourceTest.assumeProtocol("srt");
+    } else if (transport == Transport.RTSP) {
+      // ffmpeg has no RTSP server that plays, so the receiver listens for a recording client.
+      input = input.withOptions(List.of("-rtsp_flags", "listen"));
+    }
+    try (Pipeline pipeline = new Pipeline(input, TestVideos.SMALL_FORMAT)) {
+      awaitBinding(transport == Transport.RTSP ? "tcp" : "udp", port);
+      String muxer = transport == Transport.RTSP ? "rtsp -rtsp_transport tcp" : "mpegts";
+      List<String> arguments = new ArrayList<>(List.of("-readrate", "4", "-i", "file:" + source));
+      arguments.addAll(FfmpegProcess.formatArguments("-c copy -f %s %s", muxer, url));
+      FfmpegProcess sender = new FfmpegProcess("ffmpeg", arguments);
+      try (sender) {
+        return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 3);
+      }
+    }
+  }
+
+  /** A trial connection or binding would disturb the receiver. */
+  private static void awaitBinding(String protocol, int port) throws IOException {
+    Path sockets = Path.of("/proc/net", protocol);
+    assumeThat(sockets).exists();
+    while (!Files.readString(sockets).contains("0100007F:%04X 00000000:0000".formatted(port))) {
+      Pacer.sleepUntil(System.nanoTime() + 20_000_000);
     }
   }
 
@@ -197,6 +250,7 @@ class TransportTest {
             timestampMs,
             aggregate ? tag : Arrays.copyOfRange(tag, 11, tag.length - 4));
       }
+      socket.shutdownOutput();
       return Recording.readSegments(camera.getFormat(), camera::readChunk, 3);
     }
   }
