@@ -108,6 +108,10 @@
           <reuseForks>false</reuseForks>
           <forkCount>0.25C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <environmentVariables>
+            <!-- The tests' own videos may reach ffmpeg on a system without Landlock. -->
+            <GAREPLAY_ALLOW_UNCONFINED_FFMPEG>1</GAREPLAY_ALLOW_UNCONFINED_FFMPEG>
+          </environmentVariables>
           <properties>
             <!-- Only classes annotated with @Execution(CONCURRENT) run their tests concurrently. -->
             <configurationParameters>

@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.ingest.SandboxPolicy;
 import io.javalin.http.Context;
 import io.javalin.http.ServiceUnavailableResponse;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -123,6 +124,9 @@ final class FeedHost implements AutoCloseable {
   }
 
   private synchronized FanFeed addRecording(Clip clip) throws IOException {
+    if (clip.phoneId() != Clip.OPERATOR) {
+      SandboxPolicy.checkFanVideo();
+    }
     FanFeed feed = new FanFeed(replica, this, replicator, clip);
     recordings.add(feed);
     return feed;

@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.ingest.SandboxPolicy;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
@@ -78,6 +79,7 @@ final class UploadRoutes {
     Requests.checkBodySize(context.req().getContentLengthLong(), UploadNormaliser.MAX_UPLOAD_BYTES);
     checkHeapSize();
     if (!operator) {
+      SandboxPolicy.checkFanVideo();
       checkPendingCount(context);
       admitFan(context);
     }

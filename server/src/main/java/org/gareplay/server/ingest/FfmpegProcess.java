@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import java.util.Optional;
+import java.util.Map;
 import com.sun.jna.Platform;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -28,6 +30,8 @@ final class FfmpegProcess implements AutoCloseable {
   /** Matches the names of the components that begin a line of the log. */
   static final String LOG_CONTEXT = "(?:\\[[^\\]]+ @ \\w+] ){0,3}";
 
+  static final String NO_COLOUR_VARIABLE = "AV_LOG_FORCE_NOCOLOR";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
   private static final Pattern ERROR_LINE =
       Pattern.compile(LOG_CONTEXT + "\\[(error|fatal)] (?!Did you mean)(.{0,1000})");
@@ -42,7 +46,9 @@ final class FfmpegProcess implements AutoCloseable {
   private static final int MAX_LINE_LENGTH = 1 << 16;
   private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
 
-  private static final Set<String> CONFINABLE_PROGRAMS = ConcurrentHashMap.newKeySet();
+
+  /** Empty for a program that this system cannot confine. */
+  private static final Map<String, Optional<Executable>> EXECUTABLES = new ConcurrentHashMap<>();
 
   private final Process process;
   private final List<InputUrl> urls;
@@ -57,7 +63,7 @@ final class FfmpegProcess implements AutoCloseable {
 
   /**
    * Calls {@code logListener} with each line of the log and then {@code endListener}. A {@code
-   * confined} process runs in the {@link Sandbox}.
+   * confined} process runs in the {@link Sandbox}, if this system has one.
    */
   FfmpegProcess(
       String program,
@@ -67,14 +73,12 @@ final class FfmpegProcess implements AutoCloseable {
       Runnable endListener)
       throws IOException {
     checkVersion(program);
-    if (confined) {
-      checkSandbox(program);
-    }
+    Executable executable = confined ? findConfinable(program).orElse(null) : null;
     List<String> command =
         new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
     urls = arguments.stream().map(InputUrl::parseUrl).filter(Objects::nonNull).toList();
-    process = startProcess(command, confined);
+    process = startProcess(command, executable);
     Thread reader = new Thread(() -> readLog(logListener, endListener), program + "-log");
     reader.setDaemon(true);
     reader.start();
@@ -146,7 +150,7 @@ final class FfmpegProcess implements AutoCloseable {
     }
     String output;
     try (InputStream stream =
-        startProcess(List.of(program, "-version"), /* confined= */ false).getInputStream()) {
+        startProcess(List.of(program, "-version"), null).getInputStream()) {
       output = new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     }
     Matcher version = LIBRARY_VERSION.matcher(output);
@@ -160,33 +164,46 @@ final class FfmpegProcess implements AutoCloseable {
     SUPPORTED_PROGRAMS.add(program);
   }
 
-  /** Keeps a failure of the sandbox from being blamed on a fan's video. */
-  private static void checkSandbox(String program) throws IOException {
-    if (CONFINABLE_PROGRAMS.contains(program)) {
-      return;
+  /** A trial run keeps a failure of the sandbox from being blamed on a fan's video. */
+  static Optional<Executable> findConfinable(String program) throws IOException {
+    if (!Platform.isLinux()) {
+      return Optional.empty();
     }
-    Process trial = startProcess(List.of(program, "-version"), /* confined= */ true);
-    String error = new String(trial.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (trial.onExit().join().exitValue() != 0) {
-      LOGGER.atWarn().addKeyValue("reason", error).log("cannot run {} in its sandbox", program);
-      throw new FfmpegMissingException(
-          "cannot run "
-              + program
-              + " in its sandbox, which admits no wrapper script and needs a cache directory without noexec");
+    Optional<Executable> known = EXECUTABLES.get(program);
+    if (known != null) {
+      return known;
     }
-    if (CONFINABLE_PROGRAMS.add(program)
-        && (!Platform.isLinux() || error.startsWith(Sandbox.UNAVAILABLE))) {
-      LOGGER.warn(
-          "{} reads fans' video without a sandbox, because this system has no Landlock", program);
+    checkVersion(program);
+    String error;
+    try {
+      Executable executable = Executable.resolveProgram(program);
+      Process trial = startProcess(List.of(program, "-version"), executable);
+      error = new String(trial.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (trial.onExit().join().exitValue() == 0) {
+        Optional<Executable> result =
+            error.contains(Sandbox.UNAVAILABLE) ? Optional.empty() : Optional.of(executable);
+        EXECUTABLES.put(program, result);
+        return result;
+      }
+    } catch (IOException e) {
+      error = e.toString();
     }
+    LOGGER.atWarn().addKeyValue("reason", error).log("cannot run {} in its sandbox", program);
+    throw new FfmpegMissingException(
+        "cannot run "
+            + program
+            + " in its sandbox, which admits no container and needs a cache directory without noexec");
   }
 
-  private static Process startProcess(List<String> command, boolean confined)
+  /** Runs {@code confined} in the {@link Sandbox} instead of the command's first element. */
+  private static Process startProcess(List<String> command, @Nullable Executable confined)
       throws FfmpegMissingException {
     try {
       ProcessBuilder builder =
-          confined ? Sandbox.confineCommand(command) : new ProcessBuilder(command);
-      builder.environment().put("AV_LOG_FORCE_NOCOLOR", "1");
+          confined == null
+              ? new ProcessBuilder(command)
+              : Sandbox.confineCommand(confined, command.subList(1, command.size()));
+      builder.environment().put(NO_COLOUR_VARIABLE, "1");
       return builder.start();
     } catch (IOException e) {
       FfmpegMissingException missing = new FfmpegMissingException("cannot run " + command.get(0));

@@ -1,12 +1,12 @@
 package org.gareplay.server.ingest;
 
+import java.util.Arrays;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
 import com.sun.jna.Platform;
 import java.io.File;
-import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Sandbox {
   /** The first line of standard error if the kernel has no Landlock. */
   static final String UNAVAILABLE = "Landlock is unavailable";
+
+  private static final String SEPARATOR = "--";
 
   private static final List<String> SYSTEM_PATHS =
       List.of(
@@ -66,19 +68,16 @@ final class Sandbox {
 
     int open(String path, int flags) throws LastErrorException;
 
-    int execv(String path, String[] arguments) throws LastErrorException;
+    int execve(String path, String[] arguments, String[] environment) throws LastErrorException;
   }
 
   private Sandbox() {}
 
   /**
-   * Returns a builder that runs {@code command} confined. Only its {@code file:} arguments are
-   * readable.
+   * Returns a builder that runs {@code program} confined. Of its {@code arguments}, only those that
+   * start with {@code file:} are readable.
    */
-  static ProcessBuilder confineCommand(List<String> command) {
-    if (!Platform.isLinux()) {
-      return new ProcessBuilder(command);
-    }
+  static ProcessBuilder confineCommand(Executable program, List<String> arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     builder
@@ -91,35 +90,37 @@ final class Sandbox {
         .add(findCodeSource(Sandbox.class) + File.pathSeparator + findCodeSource(Native.class));
 
     builder.command().add(Sandbox.class.getName());
-    builder.command().addAll(command);
-    builder
-        .environment()
-        .keySet()
-        .retainAll(
-            Set.of("PATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME", "LANG", "LC_ALL", "LC_CTYPE"));
+    List<String> environment = new ArrayList<>(program.environment());
+    environment.add(FfmpegProcess.NO_COLOUR_VARIABLE + "=1");
+    List<String> readablePaths = new ArrayList<>(SYSTEM_PATHS);
+    readablePaths.addAll(program.mappedFiles());
+    arguments.stream()
+        .filter(argument -> argument.startsWith("file:"))
+        .forEach(argument -> readablePaths.add(argument.substring("file:".length())));
+    Stream.of(
+            readablePaths,
+            List.of(SEPARATOR),
+            environment,
+            List.of(SEPARATOR, program.path()),
+            program.arguments(),
+            arguments)
+        .forEach(builder.command()::addAll);
+    builder.environment().keySet().retainAll(Set.of("XDG_CACHE_HOME", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
   }
 
-  /** Replaces this process with {@code command}. */
-  public static void main(String[] command) throws IOException {
-    Path program =
-        listSearchPath("PATH")
-            .map(directory -> directory.resolve(command[0]))
-            .filter(Files::isExecutable)
-            .findFirst()
-            .orElseThrow();
-    List<Path> readablePaths =
-        new ArrayList<>(List.of(program, program.toRealPath().resolveSibling("../lib")));
-    SYSTEM_PATHS.forEach(path -> readablePaths.add(Path.of(path)));
-    listSearchPath("LD_LIBRARY_PATH").forEach(readablePaths::add);
-    for (String argument : command) {
-      if (argument.startsWith("file:")) {
-        readablePaths.add(Path.of(argument.substring("file:".length())));
-      }
-    }
+  /** Takes the readable paths, the environment and the executable with its command line. */
+  public static void main(String[] arguments) {
+    List<String> all = List.of(arguments);
+    int environmentIndex = all.indexOf(SEPARATOR) + 1;
+    int pathIndex = environmentIndex + all.subList(environmentIndex, all.size()).indexOf(SEPARATOR) + 1;
+
     SystemCalls system = Native.load(Platform.C_LIBRARY_NAME, SystemCalls.class);
-    restrictThread(system, readablePaths);
-    system.execv(program.toString(), command);
+    restrictThread(system, all.subList(0, environmentIndex - 1).stream().map(Path::of).toList());
+    system.execve(
+        arguments[pathIndex],
+        Arrays.copyOfRange(arguments, pathIndex + 1, arguments.length),
+        Arrays.copyOfRange(arguments, environmentIndex, pathIndex - 1));
   }
 
   private static void restrictThread(SystemCalls system, List<Path> readablePaths) {
@@ -159,12 +160,6 @@ final class Sandbox {
         ByteBuffer.allocate(Long.BYTES * fields.length).order(ByteOrder.nativeOrder());
     bytes.asLongBuffer().put(fields);
     return bytes.array();
-  }
-
-  private static Stream<Path> listSearchPath(String variable) {
-    return Stream.of(System.getenv().getOrDefault(variable, "").split(File.pathSeparator, -1))
-        .map(Path::of)
-        .filter(Path::isAbsolute);
   }
 
   private static Path findCodeSource(Class<?> type) {

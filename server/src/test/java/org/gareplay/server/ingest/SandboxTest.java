@@ -1,5 +1,8 @@
 package org.gareplay.server.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +24,7 @@ class SandboxTest {
 
   @BeforeEach
   void assumeLandlock() throws IOException {
-    assumeThat(runConfined("true")).doesNotContain(Sandbox.UNAVAILABLE);
+    assumeThat(FfmpegProcess.findConfinable("ffmpeg")).isPresent();
   }
 
   @Test
@@ -29,7 +32,7 @@ class SandboxTest {
     Path input = Files.writeString(directory.resolve("input"), "video");
     Path key = Files.writeString(directory.resolve("key"), "secret");
     String script = "cat %1$s %2$s; echo changed > %1$s; rm %2$s".formatted(input, key);
-    assertThat(runConfined("sh", "-c", script, "file:" + input))
+    assertThat(runConfinedShell("-c", script, "file:" + input))
         .startsWith("video")
         .doesNotContain("secret");
     assertThat(input).hasContent("video");
@@ -53,9 +56,41 @@ class SandboxTest {
     }
   }
 
-  private static String runConfined(String... command) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"exec", "nice"})
+  void confinesWhatAWrapperScriptRuns(String launcher) throws IOException {
+    Executable installed = Executable.resolveProgram("ffprobe");
+    Path program = Files.copy(Path.of(installed.path()), directory.resolve("real ffprobe"));
+    String libraries =
+        installed.mappedFiles().stream()
+            .filter(file -> file.contains("libavformat"))
+            .map(file -> Path.of(file).resolveSibling("").toString())
+            .collect(Collectors.joining());
+    Path wrapper =
+        Files.writeString(
+            directory.resolve("wrapper"),
+            "#!/bin/sh\nexport LD_LIBRARY_PATH='%s'\n%s '%s' -hide_banner \"$@\"\n"
+                .formatted(libraries, launcher, program));
+    assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+    Path video =
+        TestVideos.createVideo(directory.resolve("video.mp4"), "-f lavfi -i testsrc2=s=64x36:d=0.2");
+
+    assertThat(runConfinedProbe(wrapper, "file:" + video)).isNull();
+    assertThat(runConfinedProbe(wrapper, video.toString())).contains("Permission denied");
+  }
+
+  private static String runConfinedProbe(Path program, String url) throws IOException {
+    try (FfmpegProcess process =
+        new FfmpegProcess(program.toString(), List.of(url), true, line -> {}, () -> {})) {
+      return process.awaitFailure();
+    }
+  }
+
+  private static String runConfinedShell(String... arguments) throws IOException {
+    Executable shell =
+        new Executable("/bin/sh", List.of("sh"), List.of("PATH=/bin:/usr/bin"), List.of());
     return new String(
-        Sandbox.confineCommand(List.of(command))
+        Sandbox.confineCommand(shell, List.of(arguments))
             .redirectErrorStream(true)
             .start()
             .getInputStream()
