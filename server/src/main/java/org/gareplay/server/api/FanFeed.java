@@ -194,8 +194,10 @@ final class FanFeed {
       if (available && ++flushSeconds > FLUSH_TIMEOUT_SECONDS) {
         cancelTranscoding();
       }
-    } else if (idleSeconds.updateAndGet(seconds -> available && !input.isWriting() ? seconds + 1 : Math.min(seconds, 0))
-        > IDLE_TIMEOUT_SECONDS) {
+    } else if (idleSeconds.updateAndGet(
+                seconds -> available && !input.isWriting() ? seconds + 1 : Math.min(seconds, 0))
+            > IDLE_TIMEOUT_SECONDS
+        || camera.getPicturelessDuration().toSeconds() >= IDLE_TIMEOUT_SECONDS) {
       abort("the camera sent no video for " + IDLE_TIMEOUT_SECONDS + " s");
     } else if (currentState == Clip.State.PENDING && ageNs > APPROVAL_TIMEOUT.toNanos()) {
       abort("the camera was not approved within " + APPROVAL_TIMEOUT.toMinutes() + " minutes");

@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.ingest.SandboxPolicy;
 import io.javalin.http.Context;
 import io.javalin.http.ServiceUnavailableResponse;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -15,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;

@@ -75,8 +75,8 @@ final class FeedInput {
   }
 
   synchronized boolean isWriting() {
- return writing;
- }
+    return writing;
+  }
 
   synchronized boolean isEmpty() {
     return writtenBytes == 0 && !writing;

@@ -27,7 +27,8 @@ final class SegmentFiles extends AbstractList<CaptureChunk> {
     this.directory = directory;
   }
 
-  static void checkFreeSpace(FileStore fileStore, String subject, long minBytes) throws IOException {
+  static void checkFreeSpace(FileStore fileStore, String subject, long minBytes)
+      throws IOException {
     if (fileStore.getUsableSpace() < minBytes) {
       throw new CommandException(
           CommandResult.Status.DISK_FULL,

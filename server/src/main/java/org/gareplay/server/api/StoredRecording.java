@@ -27,7 +27,9 @@ final class StoredRecording {
   /** Holds 34 minutes in milliseconds, which is twice a feed's limit. */
   private static final int POSITION_BITS = 21;
 
-  /** An approved feed goes on while a full disk defers its segments, but leaves room for the log. */
+  /**
+   * An approved feed goes on while a full disk defers its segments, but leaves room for the log.
+   */
   private static final long MIN_APPROVED_FREE_BYTES = 16 << 20;
 
   /**

@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.ingest.SandboxPolicy;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
@@ -22,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.EncoderFailedException;
+import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.origin.Clip;

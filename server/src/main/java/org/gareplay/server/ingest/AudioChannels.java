@@ -56,11 +56,6 @@ public final class AudioChannels {
             .mapToObj(count -> count + "C")
             .collect(Collectors.joining("|"));
     return new AudioChannels(
-        "aformat=cl="
-            + channelCounts
-            + ",pan=stereo|c0=c"
-            + (left - 1)
-            + "|c1=c"
-            + (right - 1));
+        "aformat=cl=" + channelCounts + ",pan=stereo|c0=c" + (left - 1) + "|c1=c" + (right - 1));
   }
 }

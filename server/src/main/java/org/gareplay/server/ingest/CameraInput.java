@@ -91,8 +91,7 @@ public record CameraInput(
         audioTrack != null && audioTrack > 0
             ? input.withAudioTrack(audioTrack, audioChannels)
             : input.withAudio(audioTrack == null ? input.audioStream() : null, audioChannels);
-    return input
-        .withOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
+    return input.withOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {
@@ -115,7 +114,8 @@ public record CameraInput(
     if (LISTENER_SCHEMES.contains(scheme)) {
       // The format is unknown yet, so only the decoder can tell a stall from a long MP4 fragment.
       long pauseUs = scheme.equals("rtmp") ? 0 : FragmentTracker.MAX_IRREGULAR_FRAGMENT_US;
-      options.addAll(List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000 + pauseUs)));
+      options.addAll(
+          List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000 + pauseUs)));
     } else if (scheme.equals("rtsp")) {
       options.addAll(List.of("-rtsp_flags", "prefer_tcp"));
     } else if (DATAGRAM_SCHEMES.contains(scheme)) {

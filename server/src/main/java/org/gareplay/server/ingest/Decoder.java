@@ -1,7 +1,5 @@
 package org.gareplay.server.ingest;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
 
 import java.io.IOException;
@@ -14,6 +12,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decodes an input to progressive, upright, letterboxed 4:2:0 pictures and to PCM, each with the
@@ -46,8 +46,8 @@ final class Decoder implements AutoCloseable {
   private static final int AUDIO_QUEUE_LENGTH = 8192;
 
   /**
-   * A picture, some audio or the empty header of a fragment, with the event that announced it after a
-   * wait of {@code waitedUs}.
+   * A picture, some audio or the empty header of a fragment, with the event that announced it after
+   * a wait of {@code waitedUs}.
    */
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   record Frame(DecoderLog.Event event, byte[] bytes, long waitedUs) {}
@@ -82,7 +82,8 @@ final class Decoder implements AutoCloseable {
     this.input = input;
     stallTimeout = input.stallTimeout();
     tracks = new TrackMonitor(input.audioStream() != null);
-    initialTimeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
+    initialTimeout =
+        input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
 
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
     try {
@@ -205,7 +206,8 @@ final class Decoder implements AutoCloseable {
   }
 
   private DecoderLog.@Nullable Event takeEvent() throws IOException {
-    Duration limit = Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
+    Duration limit =
+        Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
     long startNs = System.nanoTime();
     try {
       return events.takeItem(limit.toNanos() - waitedNs);

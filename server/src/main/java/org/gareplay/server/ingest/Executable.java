@@ -1,10 +1,9 @@
 package org.gareplay.server.ingest;
 
-import java.io.OutputStream;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,12 +12,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What Linux finally runs for a command that may be a wrapper script.
  *
  * @param arguments those that precede the caller's, starting with the program's name
- * @param environment as {@code NAME=VALUE}; without the variables that may hold the origin's secrets
+ * @param environment as {@code NAME=VALUE}; without the variables that may hold the origin's
+ *     secrets
  * @param mappedFiles the executable and its libraries
  */
 record Executable(
@@ -35,7 +36,8 @@ record Executable(
   static Executable resolveProgram(String program) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(program);
     builder.command().addAll(TRIAL_ARGUMENTS);
-    Process trial = builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();
+    Process trial =
+        builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();
     try (OutputStream input = trial.getOutputStream()) {
       input.write(new byte[TRIAL_INPUT_BYTES]);
       input.flush();
@@ -63,7 +65,9 @@ record Executable(
     return new Executable(
         directory.resolve("exe").toRealPath().toString(),
         arguments.subList(0, index),
-        readStrings(directory.resolve("environ"), "\0").stream().filter(Executable::isPassedOn).toList(),
+        readStrings(directory.resolve("environ"), "\0").stream()
+            .filter(Executable::isPassedOn)
+            .toList(),
         readStrings(directory.resolve("maps"), "\n").stream()
             .filter(line -> line.contains(" /"))
             .map(line -> line.substring(line.indexOf(" /") + 1))

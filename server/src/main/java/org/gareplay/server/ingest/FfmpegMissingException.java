@@ -2,7 +2,10 @@ package org.gareplay.server.ingest;
 
 import java.io.IOException;
 
-/** Signals that {@code ffmpeg} or {@code ffprobe} is absent, too old, unconfined or unable to encode. */
+/**
+ * Signals that {@code ffmpeg} or {@code ffprobe} is absent, too old, unconfined or unable to
+ * encode.
+ */
 public final class FfmpegMissingException extends IOException {
   private static final long serialVersionUID = 1L;
 

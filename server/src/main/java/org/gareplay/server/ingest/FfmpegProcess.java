@@ -1,7 +1,5 @@
 package org.gareplay.server.ingest;
 
-import java.util.Optional;
-import java.util.Map;
 import com.sun.jna.Platform;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +45,6 @@ final class FfmpegProcess implements AutoCloseable {
   private static final int MIN_LIBRARY_VERSION = 59_027;
   private static final int MAX_LINE_LENGTH = 1 << 16;
   private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
-
 
   /** Empty for a program that this system cannot confine. */
   private static final Map<String, Optional<Executable>> EXECUTABLES = new ConcurrentHashMap<>();
@@ -149,8 +148,7 @@ final class FfmpegProcess implements AutoCloseable {
       return;
     }
     String output;
-    try (InputStream stream =
-        startProcess(List.of(program, "-version"), null).getInputStream()) {
+    try (InputStream stream = startProcess(List.of(program, "-version"), null).getInputStream()) {
       output = new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     }
     Matcher version = LIBRARY_VERSION.matcher(output);

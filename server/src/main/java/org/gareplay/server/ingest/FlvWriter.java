@@ -38,7 +38,9 @@ final class FlvWriter implements Closeable {
   private static final byte[] AAC_HEADER = {(byte) 0xaf, 0, 0x11, (byte) 0x90};
 
   /** A silent frame. Without any, ffmpeg fails at the end, before it returns the last picture. */
-  private static final byte[] AAC_FRAME = {(byte) 0xaf, 1, 0x21, 0x10, 0x04, 0x60, (byte) 0x8c, 0x1c};
+  private static final byte[] AAC_FRAME = {
+    (byte) 0xaf, 1, 0x21, 0x10, 0x04, 0x60, (byte) 0x8c, 0x1c
+  };
 
   private final OutputStream output;
   private final AtomicReference<@Nullable Message> lateAudio;

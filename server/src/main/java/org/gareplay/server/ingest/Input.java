@@ -79,14 +79,32 @@ record Input(
 
   Input withStallTimeout(Duration timeout, boolean passive) {
     return new Input(
-        name, trusted, options, url, audioStream, audioTrack, audioChannels, live, timeout, passive);
+        name,
+        trusted,
+        options,
+        url,
+        audioStream,
+        audioTrack,
+        audioChannels,
+        live,
+        timeout,
+        passive);
   }
 
   Input withOptions(List<String> additionalOptions) {
     List<String> all = new ArrayList<>(options);
     all.addAll(additionalOptions);
     return new Input(
-        name, trusted, all, url, audioStream, audioTrack, audioChannels, live, stallTimeout, listening);
+        name,
+        trusted,
+        all,
+        url,
+        audioStream,
+        audioTrack,
+        audioChannels,
+        live,
+        stallTimeout,
+        listening);
   }
 
   /** Returns the options and the URL in a new mutable list. */

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,8 @@ final class Pipeline implements AutoCloseable {
   private @Nullable OverloadGuard overloadGuard;
   private @Nullable Boolean untimed;
   private long untimedPictureCount;
+  private long latestPictureUs = Long.MIN_VALUE;
+  private final AtomicLong picturelessUs = new AtomicLong();
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
   private final Deque<HeldPicture> pictures = new ArrayDeque<>();
 
@@ -68,11 +72,7 @@ final class Pipeline implements AutoCloseable {
    * @param repeatFilter holds the pictures of the input's earlier connections
    * @param start null for the first picture
    */
-  Pipeline(
-      Input input,
-      VideoFormat format,
-      RepeatFilter repeatFilter,
-      @Nullable StartPoint start)
+  Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter, @Nullable StartPoint start)
       throws IOException {
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
@@ -89,6 +89,11 @@ final class Pipeline implements AutoCloseable {
 
   Decoder getDecoder() {
     return decoder;
+  }
+
+  /** Returns the duration of the sound that has followed the latest picture. */
+  long getPicturelessUs() {
+    return picturelessUs.get();
   }
 
   /** Converts a time of the output, once it has a chunk. */
@@ -181,6 +186,8 @@ final class Pipeline implements AutoCloseable {
         continue;
       }
       if (frame.event() instanceof DecoderLog.Picture picture) {
+        latestPictureUs = picture.timestampUs();
+        picturelessUs.set(0);
         if (precedesStart(picture.timestampUs())) {
           continue;
         }
@@ -191,6 +198,9 @@ final class Pipeline implements AutoCloseable {
           addPicture(picture, frame.bytes(), picture.timestampUs());
         }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
+        if (sound.timestampUs() > latestPictureUs) {
+          picturelessUs.addAndGet(sound.sampleCount() * 1_000_000L / Packager.SAMPLE_RATE);
+        }
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
       } else if (frame.event() instanceof DecoderLog.FragmentHeader) {
         fragments.addHeader();

@@ -1,6 +1,5 @@
 package org.gareplay.server.ingest;
 
-import java.util.Arrays;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
@@ -13,6 +12,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -105,7 +105,10 @@ final class Sandbox {
             program.arguments(),
             arguments)
         .forEach(builder.command()::addAll);
-    builder.environment().keySet().retainAll(Set.of("XDG_CACHE_HOME", "LANG", "LC_ALL", "LC_CTYPE"));
+    builder
+        .environment()
+        .keySet()
+        .retainAll(Set.of("XDG_CACHE_HOME", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
   }
 
@@ -113,7 +116,8 @@ final class Sandbox {
   public static void main(String[] arguments) {
     List<String> all = List.of(arguments);
     int environmentIndex = all.indexOf(SEPARATOR) + 1;
-    int pathIndex = environmentIndex + all.subList(environmentIndex, all.size()).indexOf(SEPARATOR) + 1;
+    int pathIndex =
+        environmentIndex + all.subList(environmentIndex, all.size()).indexOf(SEPARATOR) + 1;
 
     SystemCalls system = Native.load(Platform.C_LIBRARY_NAME, SystemCalls.class);
     restrictThread(system, all.subList(0, environmentIndex - 1).stream().map(Path::of).toList());

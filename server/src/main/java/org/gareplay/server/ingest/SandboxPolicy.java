@@ -11,7 +11,8 @@ public final class SandboxPolicy {
 
   /** Throws {@link FfmpegMissingException} unless this process may transcode a fan's video. */
   public static void checkFanVideo() throws IOException {
-    checkFanVideo(FfmpegProcess.findConfinable("ffmpeg").isPresent(), System.getenv(OVERRIDE_VARIABLE));
+    checkFanVideo(
+        FfmpegProcess.findConfinable("ffmpeg").isPresent(), System.getenv(OVERRIDE_VARIABLE));
   }
 
   static void checkFanVideo(boolean confined, @Nullable String override) throws IOException {

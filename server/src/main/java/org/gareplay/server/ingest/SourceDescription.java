@@ -29,7 +29,8 @@ record SourceDescription(
       Pattern.compile("\\[info]   Duration: (?:N/A|(\\d{1,6}):(\\d\\d):(\\d\\d\\.\\d\\d))");
   private static final Pattern START = Pattern.compile("start: (\\d{1,9}\\.\\d{1,6})");
   private static final Pattern STREAM =
-      Pattern.compile("\\[info] +Stream #0:(\\d{1,4})\\S{0,40}(?: \\d+, \\d+/\\d+)?: (Audio|Video): ");
+      Pattern.compile(
+          "\\[info] +Stream #0:(\\d{1,4})\\S{0,40}(?: \\d+, \\d+/\\d+)?: (Audio|Video): ");
   private static final Pattern SAMPLE_ENTRY =
       Pattern.compile("\\((avc[13]|hvc1|hev1|av01|vp09|mp4v) / ");
   private static final Pattern FRAGMENT_BRAND =

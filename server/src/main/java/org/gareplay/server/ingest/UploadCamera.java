@@ -60,6 +60,11 @@ public final class UploadCamera implements Camera {
     return new UploadCamera("file:" + file.toAbsolutePath(), seekOptions, format, start);
   }
 
+  /** Returns for how long the input has had only sound. */
+  public Duration getPicturelessDuration() {
+    return Duration.ofNanos(1000 * pipeline.getPicturelessUs());
+  }
+
   /** Returns the input's timestamp at a recent or future time of the output. */
   public long getSourceTimestampUs(long outputUs) {
     return pipeline.getSourceTimestampUs(outputUs);

@@ -44,6 +44,27 @@ class FeedTimeoutTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void shouldEndACameraThatSendsOnlySound() throws Exception {
+    String command =
+        "ffmpeg -v quiet -f lavfi -i color=s=64x36:d=1 -f lavfi -i sine=d=30 -c:v libx264 -tune zerolatency -c:a aac -f matroska -";
+    byte[] recording =
+        new ProcessBuilder(command.split(" ")).start().getInputStream().readAllBytes();
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      String fan = origins.issueTicket(1);
+      String route = "POST feeds/" + startFeed(origins, fan, Duration.ZERO) + "/data";
+
+      HttpResponse<byte[]> response = origins.sendRequest(0, fan, route, recording);
+      while (response.statusCode() == 200) {
+        response = origins.sendRequest(0, fan, route);
+      }
+
+      assertThat(response.statusCode()).isEqualTo(410);
+      assertThat(response.body()).asString().contains("sent no video for 15 s");
+    }
+  }
+
   private static String startFeed(LoopbackOrigins origins, String fan, Duration age)
       throws Exception {
     String name = "fan-00123456789";

@@ -21,6 +21,7 @@ class SandboxPolicyTest {
   @ParameterizedTest
   @CsvSource({"true,", "false,1"})
   void admitsFanVideoWithASandboxOrTheOverride(boolean confined, String override) {
-    assertThatCode(() -> SandboxPolicy.checkFanVideo(confined, override)).doesNotThrowAnyException();
+    assertThatCode(() -> SandboxPolicy.checkFanVideo(confined, override))
+        .doesNotThrowAnyException();
   }
 }

@@ -1,8 +1,5 @@
 package org.gareplay.server.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,11 +9,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class SandboxTest {
@@ -73,7 +73,8 @@ class SandboxTest {
                 .formatted(libraries, launcher, program));
     assertThat(wrapper.toFile().setExecutable(true)).isTrue();
     Path video =
-        TestVideos.createVideo(directory.resolve("video.mp4"), "-f lavfi -i testsrc2=s=64x36:d=0.2");
+        TestVideos.createVideo(
+            directory.resolve("video.mp4"), "-f lavfi -i testsrc2=s=64x36:d=0.2");
 
     assertThat(runConfinedProbe(wrapper, "file:" + video)).isNull();
     assertThat(runConfinedProbe(wrapper, video.toString())).contains("Permission denied");

@@ -107,8 +107,8 @@ class SynchroniserTest {
 
   @ParameterizedTest
   @CsvSource({"6,false", "60,false", "180,false", "6,true", "60,true", "180,true"})
-  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(int picturesPerFragment, boolean separate)
-      throws IOException {
+  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(
+      int picturesPerFragment, boolean separate) throws IOException {
     separateFragments = separate;
     fragmented = true;
     picturesPerAudioPacket = picturesPerFragment;

@@ -1,7 +1,7 @@
 package org.gareplay.server.ingest;
 
-import java.net.ConnectException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
