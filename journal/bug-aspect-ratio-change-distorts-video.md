@@ -6,4 +6,7 @@
 - **Fix:** They do so per frame.
 - **Test:** `SourceRecoveryTest.followsAChangeOfAspectRatio`.
 - **Cost:** Not measured.
-- **Still open:** ffmpeg 9 gives its filters the first aspect ratio for every frame, so the picture stays distorted there, and the test fails.
+- **Still open:** ffmpeg 9 gives its filters the probed aspect ratio for every frame, although its ffprobe shows the change:
+  `SourceRecoveryTest.followsAChangeOfAspectRatioThatFfmpegOverrides`, which is expected to fail and runs only on such an ffmpeg.
+- **Failed attempts:** `-aspect` and `-sar` are refused or ignored for an input, and without the probe an MPEG-TS input does not open. The log names no new ratio at any level up to debug.
+  H.264 logs "Reinit context", but without the reason, so a reconnection on it would also interrupt sources whose ratio has not changed.

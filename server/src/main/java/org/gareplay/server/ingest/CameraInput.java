@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,10 @@ public record CameraInput(
 
   /** These bind all interfaces, or an address that a peer announces. */
   private static final List<String> UNSUPPORTED_SCHEMES = List.of("srtp", "sap", "rist");
+
+  /** ffmpeg would take such a path for the pattern of a numbered sequence. */
+  private static final Pattern PICTURE_WITH_PERCENT_SIGN =
+      Pattern.compile("(?is).*%.*\\.(png|jpe?g|bmp|tiff?|webp)");
 
   /** The limits of SRTO_PASSPHRASE. */
   private static final int MIN_PASSPHRASE_BYTES = 10;
@@ -70,6 +75,10 @@ public record CameraInput(
     boolean seekable = true;
     if (file.isFile()) {
       input = Input.ofFile(location, true, options, Path.of(location));
+      if (ffmpegFormat == null
+          && PICTURE_WITH_PERCENT_SIGN.matcher(file.getAbsolutePath()).matches()) {
+        input = input.withOptions(List.of("-f", "image2", "-pattern_type", "none"));
+      }
       VideoProbe probe = VideoProbe.probeInput(input);
       seekable = probe.seekable();
       input = input.withAudio(probe.audioStream(), audioChannels);

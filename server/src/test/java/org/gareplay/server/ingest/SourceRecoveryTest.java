@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A camera that stalls fails these tests by their timeout. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -204,10 +207,80 @@ class SourceRecoveryTest {
   }
 
   @Test
+  void publishesTheLargestVariantOfAPlaylist() throws IOException {
+    createStream(2, "-vf scale=64:36,lut=y=16 -f mpegts");
+    Files.move(directory.resolve("stream"), directory.resolve("small.ts"));
+    createStream(2, "-vf lut=y=235 -f mpegts");
+    Files.move(directory.resolve("stream"), directory.resolve("large.ts"));
+    StringBuilder master = new StringBuilder("#EXTM3U\n");
+    for (String variant : List.of("small", "large")) {
+      master.append("#EXT-X-STREAM-INF:BANDWIDTH=100000\n").append(variant).append(".m3u8\n");
+      Files.writeString(
+          directory.resolve(variant + ".m3u8"),
+          "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n" + variant + ".ts\n#EXT-X-ENDLIST\n");
+    }
+    Files.writeString(directory.resolve("master.m3u8"), master);
+    try (TestWebServer server =
+            new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)));
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("master.m3u8?token=1"), null, false),
+                TestVideos.SMALL_FORMAT)) {
+      Path result = TestVideos.saveRecording(directory, readSegments(camera, 1));
+
+      assertThat(TestVideos.readPixel(result, 0.5, 0.5)[0]).isGreaterThan(200);
+      assertThat(TestVideos.describeSound(result)).isEqualTo("#.#.");
+    }
+  }
+
+  @Test
+  void repeatsAPictureWhoseNameLooksLikeASequence() throws IOException {
+    Path picture =
+        Files.move(
+            TestVideos.createVideo(
+                directory.resolve("slate.png"), "-f lavfi -i color=white -frames:v 1"),
+            directory.resolve("100%done.png"));
+
+    try (Camera camera =
+        FfmpegCamera.open(
+            new CameraInput(picture.toString(), null, true), TestVideos.SMALL_FORMAT)) {
+      assertThat(readSegments(camera, 1).getDurationMs()).isEqualTo(2000);
+    }
+  }
+
+  @Test
   void followsAChangeOfAspectRatio() throws IOException {
+    checkChangeOfAspectRatio(/* overridden= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("ffmpeg 9 overwrites each frame's aspect ratio with the one that it probed")
+  void followsAChangeOfAspectRatioThatFfmpegOverrides() throws IOException {
+    checkChangeOfAspectRatio(/* overridden= */ true);
+  }
+
+  /** Runs if the installed ffmpeg treats the frames' aspect ratio as {@code overridden} says. */
+  private void checkChangeOfAspectRatio(boolean overridden) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
     stream.write(createStream(1, "-f mpegts"));
     stream.write(createStream(5, "-vf lut=y=255,setdar=1 -output_ts_offset 1 -f mpegts"));
+    Path file = Files.write(directory.resolve("stream"), stream.toByteArray());
+    List<String> arguments = List.of("-i", "file:" + file, "-vf", "showinfo", "-f", "null", "-");
+    CompletableFuture<Boolean> changeReported = new CompletableFuture<>();
+    FfmpegProcess probe =
+        new FfmpegProcess(
+            "ffmpeg",
+            arguments,
+            /* confined= */ false,
+            line -> {
+              if (line.contains(" sar:9/16 ")) {
+                changeReported.complete(true);
+              }
+            },
+            () -> changeReported.complete(false));
+    try (probe) {
+      assumeThat(changeReported.join()).isNotEqualTo(overridden);
+    }
     try (TestSender sender = new TestSender(stream.toByteArray());
         Camera camera = sender.openCamera()) {
       readSegments(camera, 1);
