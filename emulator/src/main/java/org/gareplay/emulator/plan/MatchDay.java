@@ -1,5 +1,6 @@
 package org.gareplay.emulator.plan;
 
+import org.gareplay.emulator.scenario.Limits;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
@@ -13,10 +14,15 @@ import org.gareplay.emulator.json.Json;
  * short run.
  */
 final class MatchDay {
+  /**
+   * Precedes a run's duration. A whole crowd leaves its cold start this much later than a sample.
+   */
+  static final int SETTLING_TIME_S = 4;
+
   private static final String CONDITIONS =
       """
       {
-        "warmup_s": 10,
+        "warmup_s": 14,
         "tower": {"delay_ms": [40, 200], "stall_gap_s": 60, "stall_ms": [200, 1000]},
         "declared": {"map_error_m": 3},
         "phones": {"body_loss_db": [0, 5], "tx_bias_db": [-3, 3], "rssi_bias_db": [-6, 6],
@@ -27,7 +33,7 @@ final class MatchDay {
       """;
   private static final int BLOCKS_PER_INTERFERER = 33;
   private static final int BLOCKS_PER_HEAD_CRASH = 11;
-  private static final double HEAD_CRASH_TIME_S = 12.1;
+  private static final double HEAD_CRASH_TIME_S = 16.1;
 
   private MatchDay() {}
 
@@ -36,7 +42,7 @@ final class MatchDay {
       List<SeatBlock> blocks, int sampleSize, int durationS, String venueFileName) {
     ObjectNode scenario =
         (ObjectNode) Json.parseDocument(CONDITIONS.getBytes(StandardCharsets.UTF_8));
-    scenario.put("duration_s", durationS);
+    scenario.put("duration_s", Math.min(Limits.MAX_DURATION_S, SETTLING_TIME_S + durationS));
     ObjectNode area =
         scenario.putArray("layout").addObject().put("shape", "venue").put("file", venueFileName);
     for (SeatBlock block : blocks) {

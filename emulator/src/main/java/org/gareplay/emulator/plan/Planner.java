@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the time limit allows.
  */
 public final class Planner {
-  /** The warm-up of 10 s and the last 4 s are not scored. */
+  /** The first 10 s after the settling time and the last 4 s are not scored. */
   public static final int MIN_DURATION_S = 20;
 
   /** The bitrate of the top rendition. */

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * is the same on every machine. A sample size is a number of phones per block.
  */
 final class RunBudget {
-  /** Three quarters of what 8 cores simulate in a minute; see journal/venue-planner.md. */
-  private static final long PHONE_SECONDS_PER_MINUTE = 100_000;
+  /** Nine tenths of what 8 cores simulate in a minute; see journal/venue-planner.md. */
+  private static final long PHONE_SECONDS_PER_MINUTE = 120_000;
 
   /** A block's heads and its share of an edge cost as much as this many members. */
   private static final int BLOCK_PHONE_COUNT = 16;
@@ -41,7 +41,7 @@ final class RunBudget {
                 1,
                 Math.min(
                     MAX_SEED_COUNT,
-                    limit / (getMaxRunCount() * countPhones(fullSampleSize) * durationS)));
+                    limit / (getMaxRunCount() * countPhones(fullSampleSize) * getSimulatedS())));
     Integer requestedSize = options.sampleSize();
     minSampleSize =
         Math.min(fullSampleSize, requestedSize == null ? Planner.MIN_SAMPLE_SIZE : requestedSize);
@@ -88,7 +88,11 @@ final class RunBudget {
   }
 
   long getCost(int sampleSize) {
-    return countPhones(sampleSize) * durationS * seedCount;
+    return countPhones(sampleSize) * getSimulatedS() * seedCount;
+  }
+
+  private int getSimulatedS() {
+    return MatchDay.SETTLING_TIME_S + durationS;
   }
 
   /** Returns the cost of the whole plan, as far as it can be foreseen. */
@@ -121,7 +125,7 @@ final class RunBudget {
 
   /** Seats come before duration: a sample misleads more than a short run does. */
   private int chooseDurationS(@Nullable Integer requestedS) {
-    long affordableS = limit / (getMaxRunCount() * countPhones(fullSampleSize));
+    long affordableS = limit / (getMaxRunCount() * countPhones(fullSampleSize)) - MatchDay.SETTLING_TIME_S;
     return requestedS != null
         ? requestedS
         : (int) Math.max(Planner.MIN_DURATION_S, Math.min(MAX_DEFAULT_DURATION_S, affordableS));
