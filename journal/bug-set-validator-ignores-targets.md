@@ -7,6 +7,6 @@
 **Fix.** The validator checks the events that certainly apply to every node, together with each pair of the others that can meet on one node, in both orders.
 Different clusters never meet, nor do separate areas if nobody walks. A drawn time counts with its whole range.
 
-**Tests.** `EventTest.setEventsOnDifferentClusters_doNotConflict` was expected to fail, and now passes. `setEventsThatMayConflictOnOnePhone_areRefusedBeforeTheRun` has three masked conflicts.
+**Tests.** `EventTest.setEventsOnDifferentClusters_doNotConflict` was expected to fail, and now passes. `setEventsThatMayConflictOnOnePhone_areRefusedBeforeTheRun` has four masked conflicts.
 
 **Cost.** Two conflicting events on labels, shares or roles are refused even if their phones would have differed.

@@ -39,7 +39,8 @@ final class SetEventValidator {
     }
 
     boolean appliesToAllAt(long timeUs) {
-      return maxStartUs <= timeUs
+      return minStartUs == maxStartUs
+          && minStartUs <= timeUs
           && timeUs < minEndUs
           && (target == null
               || (target.role() == target.role().getNodeKind()
@@ -63,7 +64,7 @@ final class SetEventValidator {
     SortedSet<Long> timesUs = new TreeSet<>();
     for (Assignment assignment : assignments) {
       Collections.addAll(
-          timesUs, assignment.minStartUs, assignment.maxStartUs, assignment.minEndUs);
+          timesUs, assignment.minStartUs, assignment.minEndUs);
     }
     SetEventValidator instance = new SetEventValidator(scenario, validator);
     for (long timeUs : timesUs) {

@@ -273,6 +273,10 @@ class EventTest extends HarnessFixture {
         {'at_s': 3, 'action': 'set', 'values': {'phones.loss.0': 0}, 'target': {'clusters': [1]}},
         {'at_s': 4, 'action': 'set', 'values': {'phones.loss.1': 0.15}}""",
         """
+        {'at_s': [2, 8], 'action': 'set', 'values': {'phones.loss.0': 0.25}},
+        {'at_s': 5, 'action': 'set', 'values': {'phones.loss.0': 0}},
+        {'at_s': 10, 'action': 'set', 'values': {'phones.loss.1': 0.15}}""",
+        """
         {'at_s': [2, 8], 'duration_s': 0.1, 'action': 'set', 'values': {'phones.loss.0': 0.25}},
         {'at_s': [2, 8], 'duration_s': 0.1, 'action': 'set', 'values': {'phones.loss.1': 0.15}}""",
         """
