@@ -15,7 +15,8 @@ In the demo with 24 phones, the badge stayed Down for all 370 s that it was watc
 
 **Restarted edges.** The independent test of that fix restarted all of a sector's edges during the outage, and the sector looked empty. Each edge now sends
 the peak to every replica once a second, and a new edge asks for it for 3 s before it sends its own. `SectorPeakTest` runs that exchange with real replicas in virtual time.
-It replaces a test whose scripted edge could not take part in it. The cost is one message of 34 bytes per second, edge and replica.
+It replaces a test whose scripted edge could not take part in it. The cost is one message of 38 bytes per second, edge and replica.
+One value per sector was not enough: with under 20 phones, the idle edge overwrote the other one's count of silent phones.
 
 **Smaller losses.** A phone that was cut off and one that left without closing its connection send the same: nothing. No rule can tell them apart, so a threshold decides.
 

@@ -1,11 +1,11 @@
 package org.gareplay.emulator.plan;
 
-import org.gareplay.emulator.scenario.Limits;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.gareplay.emulator.json.Json;
+import org.gareplay.emulator.scenario.Limits;
 
 /**
  * The scenario of a plan: the conditions of scenarios/match-day.json in the planned ground, with

@@ -125,7 +125,8 @@ final class RunBudget {
 
   /** Seats come before duration: a sample misleads more than a short run does. */
   private int chooseDurationS(@Nullable Integer requestedS) {
-    long affordableS = limit / (getMaxRunCount() * countPhones(fullSampleSize)) - MatchDay.SETTLING_TIME_S;
+    long affordableS =
+        limit / (getMaxRunCount() * countPhones(fullSampleSize)) - MatchDay.SETTLING_TIME_S;
     return requestedS != null
         ? requestedS
         : (int) Math.max(Planner.MIN_DURATION_S, Math.min(MAX_DEFAULT_DURATION_S, affordableS));

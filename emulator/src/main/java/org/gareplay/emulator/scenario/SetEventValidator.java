@@ -63,8 +63,7 @@ final class SetEventValidator {
     List<Assignment> assignments = listAssignments(scenario);
     SortedSet<Long> timesUs = new TreeSet<>();
     for (Assignment assignment : assignments) {
-      Collections.addAll(
-          timesUs, assignment.minStartUs, assignment.minEndUs);
+      Collections.addAll(timesUs, assignment.minStartUs, assignment.minEndUs);
     }
     SetEventValidator instance = new SetEventValidator(scenario, validator);
     for (long timeUs : timesUs) {

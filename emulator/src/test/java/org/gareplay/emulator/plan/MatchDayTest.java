@@ -70,7 +70,8 @@ class MatchDayTest {
       Scenario shortened =
           scenario.withValues(Map.of("duration_s", String.valueOf(scenario.durationS() - 4)));
       playedMbps.accept(
-          Simulation.runSimulation(shortened, directory.resolve("out"), 2).getNumber("played_mbps"));
+          Simulation.runSimulation(shortened, directory.resolve("out"), 2)
+              .getNumber("played_mbps"));
     }
     return playedMbps.getAverage();
   }

@@ -120,7 +120,7 @@ public final class EdgeServer implements AutoCloseable {
       // Loading the HTTP server takes most of a second, and video does not need it.
       server.connectToOrigins(options);
       server.listenForPhones(options);
-      server.startSampling(options.edgeId() / options.venue().tower().edgesPerSector());
+      server.startSampling(options);
       server.startHttp(options);
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -206,8 +206,9 @@ public final class EdgeServer implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the event loop.
-  private void startSampling(int sector) {
-    PeakReplicator replicator = new PeakReplicator(sector, feed, window);
+  private void startSampling(Options options) {
+    int sector = options.edgeId() / options.venue().tower().edgesPerSector();
+    PeakReplicator replicator = new PeakReplicator(options.edgeId(), sector, feed, window);
     loop.scheduleWithFixedDelay(
         () -> {
           long nowUs = clockUs.getAsLong();

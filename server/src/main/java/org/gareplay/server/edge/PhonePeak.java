@@ -11,7 +11,7 @@ public record PhonePeak(int phoneCount, long timedOutCount) {
   private static final double MIN_REMAINING_SHARE = 0.25;
 
   /** Fewer phones may well leave together, as in a rehearsal, but then they disconnect. */
-  private static final int MIN_PHONE_COUNT = 20;
+  static final int MIN_PHONE_COUNT = 20;
 
   /**
    * Returns whether a sector in which {@code remainingCount} phones are left has lost its phones.

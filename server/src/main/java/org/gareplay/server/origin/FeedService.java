@@ -57,7 +57,7 @@ final class FeedService {
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
-  private final Map<Integer, OriginMessage.SectorPeak> peaksBySector = new HashMap<>();
+  private final Map<Integer, OriginMessage.SectorPeak> peaksByEdgeId = new HashMap<>();
 
   private int cachedBytes;
   private @Nullable SignedRecord cachedDirectory;
@@ -135,14 +135,13 @@ final class FeedService {
   }
 
   void storePeak(OriginMessage.SectorPeak peak) {
-    peaksBySector.put(peak.sector(), peak);
+    peaksByEdgeId.put(peak.edgeId(), peak);
   }
 
   void sendPeak(Client client, int sector) {
-    OriginMessage.SectorPeak peak = peaksBySector.get(sector);
-    if (peak != null) {
-      clients.sendMessage(client, peak);
-    }
+    peaksByEdgeId.values().stream()
+        .filter(peak -> peak.sector() == sector)
+        .forEach(peak -> clients.sendMessage(client, peak));
   }
 
   /** {@code lagging} is whether this replica has been without a majority for seconds. */

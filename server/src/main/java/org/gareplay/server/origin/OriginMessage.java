@@ -113,7 +113,12 @@ public sealed interface OriginMessage {
       case 30 -> new PeakRequest(readSector(in));
       case 31 ->
           new SectorPeak(
-              readSector(in), in.readInt64(), readTime(in), in.readInt32(), in.readInt64());
+              readSector(in),
+              in.readInt32(),
+              in.readInt64(),
+              readTime(in),
+              in.readInt32(),
+              in.readInt64());
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -456,7 +461,7 @@ public sealed interface OriginMessage {
     }
   }
 
-  /** A new edge's request for the {@link SectorPeak} that a replica holds, if any. */
+  /** A new edge's request for each {@link SectorPeak} of its sector that a replica holds. */
   record PeakRequest(int sector) implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
@@ -465,11 +470,17 @@ public sealed interface OriginMessage {
   }
 
   /** An edge's {@code PhonePeak} at the match time {@code timeUs}. */
-  record SectorPeak(int sector, long matchId, long timeUs, int phoneCount, long timedOutCount)
+  record SectorPeak(
+      int sector, int edgeId, long matchId, long timeUs, int phoneCount, long timedOutCount)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(31).writeInt32(sector).writeInt64(matchId).writeInt64(timeUs);
+      writer
+          .writeInt8(31)
+          .writeInt32(sector)
+          .writeInt32(edgeId)
+          .writeInt64(matchId)
+          .writeInt64(timeUs);
       writer.writeInt32(phoneCount).writeInt64(timedOutCount);
     }
   }

@@ -16,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SectorPeakTest extends ShortSegmentFixture {
   private StatusWindow window;
   private PeakReplicator replicator;
+  private long timedOutCount;
 
   @BeforeEach
   void enrolPhones() {
@@ -52,8 +53,22 @@ class SectorPeakTest extends ShortSegmentFixture {
 
   @Test
   void shouldNotUseThePeakOfAnotherSector() {
-    restartEdge(1);
+    restartEdge(2);
     assertThat(sampleSector(6, 0).phoneCount()).isZero();
+  }
+
+  @Test
+  void shouldKeepAFewSilentPhonesThatTheOtherEdgeNeverServed() {
+    restartEdge(2);
+    sampleSector(6, 4);
+    timedOutCount = 4;
+    sampleSector(2, 0);
+    timedOutCount = 0;
+    cluster.feed.sendToAllReplicas(
+        new OriginMessage.SectorPeak(
+            1, 3, cluster.feed.getMatchId(), 1000 * cluster.getMatchTimeMs() + 1000, 0, 0));
+    restartEdge(2);
+    assertThat(sampleSector(6, 0).isLost(0)).isTrue();
   }
 
   @Test
@@ -69,14 +84,17 @@ class SectorPeakTest extends ShortSegmentFixture {
     cluster.startNode(replicaId);
   }
 
-  private void restartEdge(int sector) {
+  /** Each sector has two edges. */
+  private void restartEdge(int edgeId) {
     cluster.startNode(VirtualCluster.EDGE);
     window = new StatusWindow();
-    replicator = new PeakReplicator(sector, cluster.feed, window);
+    replicator = new PeakReplicator(edgeId, edgeId / 2, cluster.feed, window);
   }
 
   private PhonePeak sampleSector(int durationS, int phoneCount) {
-    EdgeStatus status = new EdgeStatus(0, 0, phoneCount, List.of(), List.of(), Map.of());
+    EdgeStatus status =
+        new EdgeStatus(
+            0, 0, phoneCount, List.of(), List.of(), Map.of("sessions_timed_out", timedOutCount));
     for (int second = 0; second < durationS; second++) {
       cluster.advanceMs(1000);
       window.addSample(cluster.nowUs / 1000, status);
