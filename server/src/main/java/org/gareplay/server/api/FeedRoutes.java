@@ -48,7 +48,7 @@ final class FeedRoutes implements AutoCloseable {
   FeedRoutes(OriginReplica replica) throws IOException {
     this.replica = replica;
     options = replica.getOptions();
-    forwarder = new PeerForwarder(replica, List.of("Content-Type", AGE_HEADER));
+    forwarder = new PeerForwarder(replica, List.of("Content-Type", "Retry-After", AGE_HEADER));
     replicator = new RecordingReplicator(replica, forwarder);
     host = new FeedHost(replica, replicator);
   }

@@ -159,6 +159,21 @@ class ApiLimitsTest {
         .containsExactly("second");
   }
 
+  @Test
+  void shouldForwardTheRetryAfterOfAFeedsHost() throws Exception {
+    int phoneId = 97;
+    String ticket = origins.issueTicket(phoneId);
+    String feed = "feeds/" + origins.requestJson(0, ticket, "POST feeds", "").path("name").asText();
+    waitUntilBodyIsRequested(startRequest(phoneId, feed + "/data"));
+    waitUntilBodyIsRequested(startRequest(phoneId, feed + "/data"));
+
+    var response = origins.sendRequest(1, ticket, "POST " + feed + "/data", new byte[1]);
+    origins.requestJson(0, ticket, "DELETE " + feed, "");
+
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+  }
+
   /** Sends the header of a POST request to replica 0, but not its body. */
   private Socket startRequest(int phoneId, String path) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort());
