@@ -81,7 +81,7 @@ public final class Backups {
         if (!Files.isRegularFile(directory.resolve(StoredLog.FILE_NAME))) {
           throw new IOException(directory + " is not an origin's data directory: it has no log");
         }
-        locks.addResource(new FileDisk(directory));
+        locks.addResource(FileDisk.lockForReading(directory));
       }
       Path copy = createPrivateDirectory(staged.getPath());
       boolean complete = copyNewestLog(dataDirectories, copy.resolve(StoredLog.FILE_NAME));
@@ -109,15 +109,22 @@ public final class Backups {
   /** Returns whether the new file {@code target} provably has every committed entry. */
   private boolean copyNewestLog(List<Path> directories, Path target) throws IOException {
     Map<Path, StoredMatch> matches = new LinkedHashMap<>();
-    try {
-      directories.forEach(
-          directory -> matches.put(directory, new StoredMatch(directory, signingKey)));
-    } catch (StorageFormatException damaged) {
-      // Any other cause, such as a wrong key, fails again on the merged log.
+    boolean damaged = false;
+    for (Path directory : directories) {
+      try {
+        matches.put(directory, new StoredMatch(directory, signingKey));
+      } catch (StorageFormatException e) {
+        // Any other cause, such as a wrong key, fails again on the merged log.
+        damaged = true;
+      }
+    }
+    if (damaged) {
       LogMerger merger = new LogMerger();
       directories.forEach(directory -> merger.addDirectory(new ReadOnlyDisk(directory)));
       merger.writeLog(target);
-      return merger.isComplete();
+      return merger.isComplete()
+          || matches.values().stream()
+              .anyMatch(match -> match.isComplete() && !merger.hasCommitAfter(match.getEntryCount()));
     }
     Path newest =
         matches.entrySet().stream()

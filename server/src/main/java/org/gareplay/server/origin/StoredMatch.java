@@ -66,6 +66,10 @@ public final class StoredMatch {
         : Instant.ofEpochMilli(state.getLastEntryTimeMs() + state.getLastWallOffsetMs());
   }
 
+  public int getEntryCount() {
+    return stored.entryCount();
+  }
+
   public MatchState getState() {
     return state;
   }

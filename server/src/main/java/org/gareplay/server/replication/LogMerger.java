@@ -105,6 +105,11 @@ public final class LogMerger {
         && damage.isCommitCoveredBy(damage.end());
   }
 
+  /** Returns whether a log or a client's receipt may show a commit beyond {@code index}. */
+  public boolean hasCommitAfter(long index) {
+    return outdated || damage.committed().index() > index;
+  }
+
   /** Writes the merged log to the new {@code file}, which the caller must sync before any use. */
   public void writeLog(Path file) throws IOException {
     if (state == null) {

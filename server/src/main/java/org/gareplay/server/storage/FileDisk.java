@@ -1,5 +1,6 @@
 package org.gareplay.server.storage;
 
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,16 +44,32 @@ public final class FileDisk implements Disk {
       }
     }
     Files.createDirectories(directory);
-    lockChannel = openForAppend(LOCK_FILE);
-    if (!tryLockDirectory()) {
-      lockChannel.close();
-      throw new IOException("directory " + directory + " is in use by another process");
-    }
+    lockChannel = acquireLock(directory, openForAppend(LOCK_FILE), /* shared= */ false);
   }
 
-  private boolean tryLockDirectory() throws IOException {
+  /**
+   * Excludes writers from {@code directory} until the result is closed, and needs no write access.
+   * A directory without a lock file is not in use, and is not locked.
+   */
+  public static Closeable lockForReading(Path directory) throws IOException {
+    Path file = directory.resolve(LOCK_FILE);
+    return Files.notExists(file)
+        ? () -> {}
+        : acquireLock(directory, FileChannel.open(file), /* shared= */ true);
+  }
+
+  private static FileChannel acquireLock(Path directory, FileChannel channel, boolean shared)
+      throws IOException {
+    if (!tryLockFile(channel, shared)) {
+      channel.close();
+      throw new IOException("directory " + directory + " is in use by another process");
+    }
+    return channel;
+  }
+
+  private static boolean tryLockFile(FileChannel channel, boolean shared) throws IOException {
     try {
-      return lockChannel.tryLock() != null;
+      return channel.tryLock(0, Long.MAX_VALUE, shared) != null;
     } catch (OverlappingFileLockException e) {
       return false;
     }

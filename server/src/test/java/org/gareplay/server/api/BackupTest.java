@@ -284,9 +284,36 @@ class BackupTest {
 
     assertThatThrownBy(() -> backups.createBackup(outdated, backup))
         .hasMessageContaining("may lack acknowledged segments");
+    Path damaged = Files.createDirectory(directory.resolve("damaged"));
+    flipMiddleByte(Files.copy(directory.resolve("origin-0/log"), damaged.resolve("log")));
+    assertThatThrownBy(() -> backups.createBackup(List.of(replaced, damaged), backup))
+        .hasMessageContaining("may lack acknowledged segments");
     flipMiddleByte(replaced.resolve("log"));
     assertThatThrownBy(() -> backups.createBackup(outdated, backup))
         .hasMessageContaining("may lack acknowledged segments");
+  }
+
+  @Test
+  void shouldAcceptASealedDirectoryBesideOneThatProvesNothing() throws Exception {
+    new LoopbackOrigins(directory).close();
+    Backups.Summary expected = backups.createBackup(List.of(data), directory.resolve("alone"));
+    Files.write(sources.get(1).resolve("log"), new byte[0]);
+
+    Backups.Summary summary = backups.createBackup(sources, backup);
+
+    assertThat(summary.partial()).isFalse();
+    assertThat(summary.segmentCount()).isEqualTo(expected.segmentCount());
+  }
+
+  /** Root ignores the permissions, but would create the missing lock file. */
+  @Test
+  void shouldBackUpWriteProtectedDirectories() throws IOException {
+    Files.write(data.resolve("lock"), new byte[0]);
+    Files.setPosixFilePermissions(data.resolve("lock"), PosixFilePermissions.fromString("r--------"));
+    Files.deleteIfExists(sources.get(1).resolve("lock"));
+
+    assertThat(backups.createBackup(sources, backup).partial()).isFalse();
+    assertThat(sources.get(1).resolve("lock")).doesNotExist();
   }
 
   @Test
