@@ -124,7 +124,8 @@ public final class Backups {
       merger.writeLog(target);
       return merger.isComplete()
           || matches.values().stream()
-              .anyMatch(match -> match.isComplete() && !merger.hasCommitAfter(match.getEntryCount()));
+              .anyMatch(
+                  match -> match.isComplete() && !merger.hasCommitAfter(match.getEntryCount()));
     }
     Path newest =
         matches.entrySet().stream()

@@ -309,7 +309,8 @@ class BackupTest {
   @Test
   void shouldBackUpWriteProtectedDirectories() throws IOException {
     Files.write(data.resolve("lock"), new byte[0]);
-    Files.setPosixFilePermissions(data.resolve("lock"), PosixFilePermissions.fromString("r--------"));
+    Files.setPosixFilePermissions(
+        data.resolve("lock"), PosixFilePermissions.fromString("r--------"));
     Files.deleteIfExists(sources.get(1).resolve("lock"));
 
     assertThat(backups.createBackup(sources, backup).partial()).isFalse();
