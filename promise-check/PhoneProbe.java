@@ -31,6 +31,12 @@ import org.gareplay.protocol.record.ClipEntry;
 final class PhoneProbe implements RenditionListener {
   private static final String STREAM = "live";
 
+  private final GaReplayClient client;
+
+  private PhoneProbe(GaReplayClient client) {
+    this.client = client;
+  }
+
   public static void main(String[] arguments) throws IOException {
     VenueProfile venue = VenueProfile.parseProfile(Files.readString(Path.of(arguments[0])));
     LossyRadio radio = new LossyRadio(MulticastRadio.openRadio(URI.create(arguments[2])));
@@ -39,7 +45,7 @@ final class PhoneProbe implements RenditionListener {
     stallMonitor.start();
     try (GaReplayClient client =
         new ClientBuilder(venue, arguments[1], Path.of(arguments[3])).startClient(radio)) {
-      client.addListener(new PhoneProbe());
+      client.addListener(new PhoneProbe(client));
       client.subscribeStream(STREAM);
       printEvent("subscribed", "\"stream\":\"%s\"", STREAM);
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
@@ -118,6 +124,15 @@ final class PhoneProbe implements RenditionListener {
   public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
     String format = "\"clip\":\"%s\",\"segment\":%d,\"rendition\":%d,\"sha256\":\"%s\"";
     printEvent("fetched", format, clip.name(), index, rendition, bytes);
+  }
+
+  /** A restore ends pending requests, and the repeated request must still be served. */
+  @Override
+  public void onClipFailed(String clip, RequestFailure failure) {
+    printEvent("request_failed", "\"clip\":\"%s\",\"cause\":\"%s\"", clip, failure);
+    if (failure == RequestFailure.MATCH_CHANGED) {
+      client.requestClip(clip);
+    }
   }
 
   @Override

@@ -77,6 +77,14 @@ function* checkEdits(events) {
   }
 }
 
+/** No clip is withdrawn here, so only the restore may end a request. */
+function* checkRequestFailures(events) {
+  const restoredMs = findEvent(events, { event: "restored" }).t_ms;
+  for (const { node, clip, cause, t_ms } of selectEvents(events, "request_failed")) {
+    if (!(cause === "MATCH_CHANGED" && t_ms > restoredMs)) yield ["false-failure", `${node} got ${cause} for ${clip}`];
+  }
+}
+
 function* checkNextMatch(events) {
   const { phone } = findEvent(events, { event: "ticket_replaced" });
   const hashes = new Set(selectEvents(events, "saved").flatMap((event) => [event.sha256, event.key_sha256]));
@@ -116,6 +124,7 @@ function checkMatches(events) {
     ...checkRevocations(match),
     ...checkEncryption(match),
     ...checkEdits(entitled),
+    ...checkRequestFailures(match),
     ...checkNextMatch(nextMatch),
   ];
 }
@@ -139,6 +148,7 @@ const MUTATIONS = [
   ["plaintext", (events) => (findEvent(events, { event: "plaintext_searched" }).match_count = 1)],
   ["lost-edit", (events) => (findClipEvent(events, "audited").title = "")],
   ["lost-edit", (events) => findClipEvent(events, "catalogue").in_ms++],
+  ["false-failure", (events) => events.unshift({ event: "request_failed", cause: "MATCH_CHANGED", t_ms: events[0].t_ms })],
   ["lost-segment", (events) => (findEvent(events, { final: true }).status = 404)],
   ["next-match", (events) => (findEvent(events, { event: "ticket_checked" }).status = 200)],
   ["next-match", (events) => removeEvents(events, ({ event }) => event === "played")],

@@ -186,6 +186,7 @@ async function restoreFromBackup() {
   await runMatchCommand("verify", "origin-backup");
   for (const { name } of origins) rmSync(name, { recursive: true });
   await runMatchCommand("restore", "origin-backup", "--data", "origin-2");
+  recordEvent("restored");
   for (const origin of origins) origin.startProcess();
   await waitForOrigin();
 }
