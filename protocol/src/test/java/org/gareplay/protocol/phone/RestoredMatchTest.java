@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -38,5 +39,25 @@ class RestoredMatchTest {
     assertThat(phone.listOutcomes()).hasSize(4).containsOnly(Outcome.FULL);
     assertThat(phone.fetchedClipIndexes).containsExactly(0, 1, 2);
     assertThat(phone.failures).isEmpty();
+  }
+
+  @Test
+  void shouldRepeatNoOutcomeIfTheRestoredMatchContinuesTheNumbers() {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(6);
+    network.streamSegments(3);
+    origin.running = false;
+    network.runFor(10 * SECOND_US);
+
+    origin.restoreBackupWithSchedules();
+    origin.running = true;
+    network.runFor(SECOND_US);
+    for (int count = 0; count < 5; count++) {
+      origin.publishSegment(origin.captureSegment()); // The publisher's backlog.
+    }
+    network.streamSegments(4);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).isSorted().doesNotHaveDuplicates();
+    assertThat(phone.listOutcomes()).endsWith(Outcome.FULL, Outcome.FULL);
   }
 }

@@ -308,6 +308,13 @@ public final class TestOrigin {
     startEmptyMatch(ticketMatchId);
   }
 
+  /** Restores a backup that keeps the schedules. */
+  public void restoreBackupWithSchedules() {
+    Map<Integer, Timeline.Stream> savedSchedules = new TreeMap<>(schedules);
+    restoreEmptyBackup();
+    schedules.putAll(savedSchedules);
+  }
+
   /** Starts a match without video, and with other match tickets. */
   public void startEmptyMatch() {
     startEmptyMatch(matchId + 1);

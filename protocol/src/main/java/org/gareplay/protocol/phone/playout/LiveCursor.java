@@ -41,6 +41,7 @@ final class LiveCursor {
   /** No number below this gets an outcome, because an earlier subscription passed it. */
   private final int minNumber;
 
+  private int earlierResumeNumber;
   private int nextNumber;
 
   private boolean started;
@@ -82,6 +83,11 @@ final class LiveCursor {
   /** Takes over the stream's format from a new directory. */
   void setStream(Directory.Entry update) {
     stream = update;
+  }
+
+  /** Continues after the outcomes from before a restore, unless that would cost later video. */
+  void setEarlierResumeNumber(int number) {
+    earlierResumeNumber = number;
   }
 
   void onTimeline(Timeline timeline) {
@@ -153,9 +159,11 @@ final class LiveCursor {
   /** Returns the first key-frame segment that the phone has watched or mostly holds, or may. */
   private int findFirstNumber() {
     long watchedSinceMs = clock.getEarliestTimeUs(watchedSinceUs) / 1000;
-    int first = Math.max(minNumber, schedule.getNumberAt(watchedSinceMs));
+    int currentNumber = schedule.getNumberAt(clock.getEarliestTimeUs(timer.getNowUs()) / 1000);
+    int lowest = Math.max(minNumber, earlierResumeNumber <= currentNumber ? earlierResumeNumber : 0);
+    int first = Math.max(lowest, schedule.getNumberAt(watchedSinceMs));
     int from = Math.min(nextNumber, first - schedule.countNumbersIn(getPlayoutDelayMs()));
-    for (SegmentState segment : cache.listSegmentsFrom(getId(Math.max(minNumber, from)))) {
+    for (SegmentState segment : cache.listSegmentsFrom(getId(Math.max(lowest, from)))) {
       Manifest manifest = segment.getManifest();
       if (manifest == null) {
         continue;

@@ -39,6 +39,9 @@ public final class LivePlayout {
   /** For each stream that has had an outcome, the number after the latest one. */
   private final Map<Integer, Integer> resumeNumbers = new HashMap<>();
 
+  /** The same for earlier matches. A restored one has their stream ids, and often their numbers. */
+  private final Map<Integer, Integer> earlierResumeNumbers = new HashMap<>();
+
   private @Nullable String streamName;
   private long matchId;
   private long watchedSinceUs;
@@ -105,10 +108,11 @@ public final class LivePlayout {
     resolveStream();
   }
 
-  /** Numbers and times of another match, or from before a restore, say nothing about this one. */
+  /** The schedule of another match, or from before a restore, says nothing about this one. */
   private void selectMatch(Directory directory) {
     if (matchId != 0 && matchId != directory.matchId()) {
       cursor = null;
+      earlierResumeNumbers.putAll(resumeNumbers);
       resumeNumbers.clear();
       informedAtUs = Times.FOREVER_US;
       jumped = false;
@@ -129,6 +133,7 @@ public final class LivePlayout {
     } else {
       int minNumber = resumeNumbers.getOrDefault(stream.streamId(), 0);
       cursor = new LiveCursor(stream, minNumber, watchedSinceUs, timer, clock, cache, records);
+      cursor.setEarlierResumeNumber(earlierResumeNumbers.getOrDefault(stream.streamId(), 0));
     }
   }
 
