@@ -148,7 +148,7 @@ const MUTATIONS = [
   ["plaintext", (events) => (findEvent(events, { event: "plaintext_searched" }).match_count = 1)],
   ["lost-edit", (events) => (findClipEvent(events, "audited").title = "")],
   ["lost-edit", (events) => findClipEvent(events, "catalogue").in_ms++],
-  ["false-failure", (events) => events.unshift({ event: "request_failed", cause: "MATCH_CHANGED", t_ms: events[0].t_ms })],
+  ["false-failure", (events) => events.unshift({ event: "request_failed", cause: "MATCH_CHANGED", t_ms: 0 })],
   ["lost-segment", (events) => (findEvent(events, { final: true }).status = 404)],
   ["next-match", (events) => (findEvent(events, { event: "ticket_checked" }).status = 200)],
   ["next-match", (events) => removeEvents(events, ({ event }) => event === "played")],

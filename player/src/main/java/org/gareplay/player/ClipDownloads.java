@@ -95,7 +95,7 @@ final class ClipDownloads {
   }
 
   private synchronized void startLookup(String name) {
-    if (!downloads.containsKey(name)) {
+    if (!isDownloading(name)) {
       client.requestClip(name);
     }
     lookups.add(name);
@@ -103,9 +103,14 @@ final class ClipDownloads {
 
   private synchronized void finishLookup(String name) {
     lookups.remove(name);
-    if (!lookups.contains(name) && !downloads.containsKey(name)) {
+    if (!lookups.contains(name) && !isDownloading(name)) {
       client.cancelClip(name);
     }
+  }
+
+  private boolean isDownloading(String name) {
+    Download download = downloads.get(name);
+    return download != null && !download.isComplete();
   }
 
   /** Closes an earlier range that no player was using. One that has only paused reloads nothing. */

@@ -1,6 +1,7 @@
 package org.gareplay.player;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.record.ClipEntry;
@@ -44,6 +45,22 @@ class ClipDownloadsTest {
     ClipEntry clip = publishClip(1);
 
     assertThat(catalogue.findClip("clip-1")).isEqualTo(clip);
+  }
+
+  @Test
+  void looksUpAnUnconfirmedClipWhoseDownloadIsComplete() {
+    ClipEntry clip = publishClip(1);
+    downloads.openClip(clip);
+    downloads.addSegment(clip, 0, new byte[0]);
+    downloads.addSegment(clip, 1, new byte[0]);
+    catalogue.setConfirmed(clip.name(), false);
+
+    Thread.currentThread().interrupt(); // Ends the wait for the answer.
+    assertThatThrownBy(() -> downloads.lookUpClip(clip.name()))
+        .isInstanceOf(InterruptedException.class);
+
+    assertThat(client.requestedClips).containsExactly("clip-1", "clip-1");
+    assertThat(client.cancelledClips).containsExactly("clip-1");
   }
 
   private ClipEntry publishClip(int sequence) {

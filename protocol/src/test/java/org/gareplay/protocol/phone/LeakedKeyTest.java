@@ -12,6 +12,7 @@ import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -136,6 +137,17 @@ class LeakedKeyTest {
     network.runFor(4 * SECOND_US);
     member.checksOutcomeOrder = false;
     origin.restartCamera();
+    rotateSigningKey();
+    member.playouts.clear();
+    network.streamSegments(2);
+
+    assertThat(member.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldPlayAgainAfterAForgedContentKeyEpoch() {
+    member.receiveRecord(
+        origin.signRecord(new Timeline(network.getNowUs() / 1000, 2000, List.of(), 60_000)));
     rotateSigningKey();
     member.playouts.clear();
     network.streamSegments(2);

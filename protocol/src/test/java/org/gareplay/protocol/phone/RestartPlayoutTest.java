@@ -105,6 +105,18 @@ class RestartPlayoutTest {
   }
 
   @Test
+  void shouldSkipOnTimeAfterARebootThatReachesTheSameUptime() {
+    startStream(2000);
+    long uptimeUs = phone.getLocalUs();
+    stopEdgesAndPhone(20);
+    phone.rebootDevice(uptimeUs + SECOND_US);
+
+    int firstWatched = watchThroughOutage(false);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).contains(firstWatched);
+  }
+
+  @Test
   void shouldLoseNoVideoToAWallClockThatSteppedDuringARebootIfAnEdgeAnswers() {
     startStream(2000);
     phone.wallClockErrorMs += 50_000;

@@ -126,7 +126,12 @@ public final class TestPhone implements PhoneHost, RenditionListener {
 
   /** Like {@link #restartNode}, but the wall clock continues. */
   public void rebootDevice() {
-    epochUs = network.getNowUs() - 1_234_567L * (id + 1);
+    rebootDevice(1_234_567L * (id + 1));
+  }
+
+  /** Like {@link #rebootDevice}, but the device has been running for {@code uptimeUs}. */
+  public void rebootDevice(long uptimeUs) {
+    epochUs = network.getNowUs() - uptimeUs;
     restartProcess();
   }
 

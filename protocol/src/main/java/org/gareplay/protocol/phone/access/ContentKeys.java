@@ -65,10 +65,15 @@ public final class ContentKeys {
   public void selectMatch(long newMatchId) {
     if (newMatchId != matchId) {
       matchId = newMatchId;
-      requiredEpoch = 0;
-      expiryUs = Times.FOREVER_US;
+      clearRequiredEpoch();
       ring.clear();
     }
+  }
+
+  /** Forgets the epochs that records have named, because a leaked key may have signed those. */
+  public void clearRequiredEpoch() {
+    requiredEpoch = 0;
+    expiryUs = Times.FOREVER_US;
   }
 
   /** Stops playback at once, before the key changes. */

@@ -187,6 +187,7 @@ public final class RecordStore {
   /** Discards what a leaked key may have signed. Content stays, for the renewed manifests. */
   private void revokeRecords(Predicate<SignedRecord> isRevoked) {
     revocationCount++;
+    contentKeys.clearRequiredEpoch();
     latestManifests.values().removeIf(isRevoked);
     cache.removeManifests(isRevoked);
     catalogue.revokeEntries(isRevoked, this::reportUnconfirmed);

@@ -16,7 +16,7 @@ import org.gareplay.protocol.wire.WireWriter;
 
 /**
  * Keeps match time and the signed schedule across a restart, so that a phone which then hears
- * nothing still skips on time. The local clock counts from the device's boot. If it has gone back,
+ * nothing still skips on time. The local clock counts from the device's boot. If it has lost time,
  * the wall clock measures the absence; the first round trip corrects its error.
  */
 public final class Checkpoint {
@@ -24,6 +24,9 @@ public final class Checkpoint {
 
   /** The absence that the durability promise covers. An older match may have ended. */
   private static final long MAX_ABSENCE_US = 60_000_000;
+
+  /** Exceeds a routine correction of the wall clock, and is shorter than any reboot. */
+  private static final long MAX_SKEW_US = 2_000_000;
 
   private final ContentStore store;
   private final ProtocolClock clock;
@@ -75,10 +78,9 @@ public final class Checkpoint {
       long matchTimeUs = savedAtUs + reader.readInt64();
       List<SignedRecord> saved =
           reader.readList(body.length, in -> SignedRecord.parseRecord(in.readBlob()));
-      long elapsedUs =
-          nowUs >= savedAtUs
-              ? nowUs - savedAtUs
-              : 1000 * (wallClockMs.getAsLong() - reader.readInt64() - 1); // Rounded down.
+      long wallElapsedUs = 1000 * (wallClockMs.getAsLong() - reader.readInt64() - 1);
+      boolean rebooted = nowUs < savedAtUs || wallElapsedUs > nowUs - savedAtUs + MAX_SKEW_US;
+      long elapsedUs = rebooted ? wallElapsedUs : nowUs - savedAtUs;
       if (elapsedUs >= 0 && elapsedUs <= maxElapsedUs) {
         saved.forEach(record -> records.acceptRecord(record, false));
         if (records.getTimeline().timeMs() > 0) {

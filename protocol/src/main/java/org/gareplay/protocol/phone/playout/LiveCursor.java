@@ -160,7 +160,8 @@ final class LiveCursor {
   private int findFirstNumber() {
     long watchedSinceMs = clock.getEarliestTimeUs(watchedSinceUs) / 1000;
     int currentNumber = schedule.getNumberAt(clock.getEarliestTimeUs(timer.getNowUs()) / 1000);
-    int lowest = Math.max(minNumber, earlierResumeNumber <= currentNumber ? earlierResumeNumber : 0);
+    int lowest =
+        Math.max(minNumber, earlierResumeNumber <= currentNumber ? earlierResumeNumber : 0);
     int first = Math.max(lowest, schedule.getNumberAt(watchedSinceMs));
     int from = Math.min(nextNumber, first - schedule.countNumbersIn(getPlayoutDelayMs()));
     for (SegmentState segment : cache.listSegmentsFrom(getId(Math.max(lowest, from)))) {
