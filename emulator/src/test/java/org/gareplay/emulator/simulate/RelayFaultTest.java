@@ -1,5 +1,7 @@
 package org.gareplay.emulator.simulate;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -65,6 +67,20 @@ class RelayFaultTest extends SimulationFixture {
     assertAtMost(report, "false_takeovers", 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'action':'pause','duration_s':2", "'action':'cut','links':['tower'],'duration_s':3"})
+  void edgeThatReturns_keepsTheHeads(String fault) throws IOException {
+    Report report =
+        runScenario(
+            createSmallScenario(
+                "duration_s=15",
+                "warmup_s=4",
+                "streams.0.segment_ms=200",
+                "events=[{'at_s':7.3," + fault + ",'target':{'role':'edge','count':1,'clusters':[0]}}]"));
+
+    assertAtMost(report, "false_takeovers", 0);
+  }
+
   @Test
   void threeHeadsWithBlockedDownlinks_areReplaced() throws IOException {
     assertAtLeast(blockThreeDownlinks(), "key_share", 0.95);
@@ -96,4 +112,5 @@ class RelayFaultTest extends SimulationFixture {
             "streams.0.segment_ms=200",
             "events=[{'at_s':[8,10],'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
   }
+
 }

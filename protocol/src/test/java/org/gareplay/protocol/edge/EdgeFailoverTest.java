@@ -106,6 +106,22 @@ class EdgeFailoverTest {
   }
 
   @Test
+  void shouldKeepHeadsThatReturnToAPausedEdge() {
+    List<TestPhone> heads = network.listHeads();
+    preferred.running = false;
+    network.streamSegments(1);
+    preferred.running = true;
+    // A paused process reads the messages that were sent meanwhile.
+    network.phones.forEach(
+        phone -> preferred.node.onPhoneMessage(network.getNowUs(), phone.id, new UplinkMessage.Leave(1).toBytes()));
+    heads.forEach(TestPhone::clearTraffic);
+    network.runFor(SECOND_US);
+
+    assertThat(heads).flatMap(head -> head.listDownlink(DownlinkMessage.Dismissal.class)).isEmpty();
+    assertThat(preferred.listHeadIds()).hasSameElementsAs(heads.stream().map(head -> head.id).toList());
+  }
+
+  @Test
   void shouldNotAppointHeadsWhileBackupStillHasThem() {
     preferred.running = false;
     network.streamSegments(1);

@@ -160,6 +160,10 @@ public final class HeadLeases {
     if (lease != null) {
       table.reportLoss(nowUs, lease);
       table.revokeLease(nowUs, lease, planned);
+      if (planned && nowUs - candidate.getReportedAtUs() > SILENCE_US + session.roundTrip.getMinimumUs() / 2) {
+        // It left while this edge was paused or cut off, so its next claim is no stale one.
+        session.dutyRecord.forgetTermEnd();
+      }
     } else if (candidate.getDuty().isTransmitting()) {
       table.releaseSubstitute(nowUs, candidate);
     }

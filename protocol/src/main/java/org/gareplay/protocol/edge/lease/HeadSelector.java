@@ -76,6 +76,7 @@ final class HeadSelector {
       if (lease.getState() != State.VACANT) {
         checkHolder(nowUs, readUpToUs, lease);
       }
+      lease.setServedElsewhere(nowUs, ownedElsewhere);
       if (lease.getState() == State.VACANT && !ownedElsewhere) {
         fillVacancy(nowUs, lease);
       }
@@ -117,7 +118,9 @@ final class HeadSelector {
       lease.setState(State.SILENT);
       table.reportLoss(nowUs, lease);
     }
-    if (lost) {
+    if (lost && ownedElsewhere && !isAnyServed(nowUs)) {
+      table.revokeLease(nowUs, lease, true); // The heads left while this edge was cut off.
+    } else if (lost) {
       lease.renewUntilCrash(monitor.getFrameGapUs());
       expireLease(nowUs, lease, Fault.SILENT, findDeputy(nowUs, lease));
     } else if (lease.getState() == State.ACTIVE) {

@@ -47,6 +47,7 @@ final class Lease {
   private long receivingAtUs;
   private long replacedAtUs = Times.NEVER_US;
   private long backoffUs;
+  private boolean servedElsewhere;
 
   /** Creates a vacant lease that counts as served up to {@code servedAtUs}. */
   Lease(long servedAtUs) {
@@ -153,10 +154,20 @@ final class Lease {
     receivingAtUs = Math.max(receivingAtUs, witnessedAtUs);
   }
 
+  /** Sets whether another edge has the cluster's heads, which renews a vacant lease. */
+  void setServedElsewhere(long nowUs, boolean servedElsewhere) {
+    this.servedElsewhere = servedElsewhere;
+    if (servedElsewhere && holder == null) {
+      witnessedAtUs = Math.max(witnessedAtUs, nowUs);
+      receivingAtUs = Math.max(receivingAtUs, nowUs);
+    }
+  }
+
   LeaseRenewals.Renewal getRenewal() {
     boolean impaired =
         holder == null
-            || ((state == State.SILENT || holder.candidate.isReceiverSuspect())
+            ? !servedElsewhere
+            : ((state == State.SILENT || holder.candidate.isReceiverSuspect())
                 && receivingAtUs
                     < Math.max(holder.appointedAtUs, holder.candidate.getReceivingAtUs())
                         + SILENCE_US);

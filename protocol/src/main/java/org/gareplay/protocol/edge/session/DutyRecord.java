@@ -29,6 +29,10 @@ public final class DutyRecord {
     return servedUntilUs;
   }
 
+  public void forgetTermEnd() {
+    servedUntilUs = Times.NEVER_US;
+  }
+
   /** Returns when the phone last failed as a head or a standby. */
   public long getFailedAtUs() {
     return failedAtUs;
