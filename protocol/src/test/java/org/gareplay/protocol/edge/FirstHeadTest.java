@@ -38,6 +38,19 @@ class FirstHeadTest {
   }
 
   @Test
+  void shouldRelayTheWholeVideoOfFiveMuteHeadsAtTheTakeover() {
+    network.enrolViewers(16).forEach(phone -> phone.setTowerDelayUs(150_000));
+    network.streamSegments(3);
+    network.listHeads().forEach(head -> head.transmitFilter = frame -> null);
+    TestSegment segment = network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(SECOND_US);
+
+    assertThat(network.listBroadcasts(FrameBody.Data.class))
+        .filteredOn(frame -> frame.generationId() == segment.getGeneration(1).id())
+        .hasSizeGreaterThanOrEqualTo(segment.getGeneration(1).getSymbolCount());
+  }
+
+  @Test
   void shouldKeepOnlySlotFromDirectDownloadsUntilFirstHeadIsAppointed() {
     edge.setCapacity(TestNetwork.RADIO, 100, 2);
     network.origin.format = new StreamFormat(200, 200, List.of(4000));

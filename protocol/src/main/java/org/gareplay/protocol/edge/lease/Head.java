@@ -31,7 +31,7 @@ public final class Head {
   public long transmittedUpToUs;
 
   /** The standby that gets a copy of its stripes; see {@link StandbyPrefetch}. */
-  public @Nullable Session copyReceiver;
+  @Nullable Candidate copyReceiver;
 
   /** The progress that it claimed at {@code claimedAtUs}; it counts once a peer hears it again. */
   private long claimedUpToUs;
@@ -76,6 +76,16 @@ public final class Head {
    */
   public boolean hasStartedWithin(long nowUs, long durationUs) {
     return nowUs - Math.max(appointedAtUs, activeSinceUs) < durationUs;
+  }
+
+  /** Returns the session that gets a copy of its stripes, if any. */
+  public @Nullable Session findCopySession() {
+    return copyReceiver == null ? null : copyReceiver.session;
+  }
+
+  /** Returns whether the phone with the copies has taken over, and so transmits them. */
+  public boolean areCopiesTransmitted() {
+    return copyReceiver != null && copyReceiver.isClaiming();
   }
 
   public static boolean isAnySupplied(List<Head> heads) {

@@ -333,6 +333,6 @@ public final class HeadLeases {
       sender.sendAssignments(nowUs, schedule);
     }
     table.supplyHeads(nowUs);
-    prefetch.updateReceiver(nowUs, nowUs - host.getInputLagUs());
+    prefetch.updateReceivers(nowUs, nowUs - host.getInputLagUs());
   }
 }

@@ -3,16 +3,16 @@ package org.gareplay.protocol.edge.lease;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.Duty;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Has the heads' stripes copied to the first standby while no head seems to deliver them. Its
- * takeover needs no round trip, but it would have no new video to send until one had passed.
+ * Has each head's stripes copied to one of the first standbys while no head seems to deliver them. A
+ * takeover needs no round trip, but would have no new video to send until one had passed.
  */
 final class StandbyPrefetch {
   /** By then a takeover has been reported, and the deputy gets stripes of its own. */
@@ -28,7 +28,7 @@ final class StandbyPrefetch {
   private final LeaseMonitor monitor;
   private final DownloaderBudget downloaders;
   private final TokenBucket starts = new TokenBucket();
-  private @Nullable Candidate receiver;
+  private final List<Candidate> receivers = new ArrayList<>();
   private long outageSinceUs = Times.FOREVER_US;
 
   StandbyPrefetch(
@@ -40,47 +40,45 @@ final class StandbyPrefetch {
   }
 
   /** Starts or ends the copying, by the messages that have been read up to {@code readUpToUs}. */
-  void updateReceiver(long nowUs, long readUpToUs) {
+  void updateReceivers(long nowUs, long readUpToUs) {
     boolean outage =
         !table.heads.isEmpty()
             && table.heads.stream().allMatch(head -> monitor.isSuspect(readUpToUs, head.candidate));
     outageSinceUs = outage ? Math.min(outageSinceUs, nowUs) : Times.FOREVER_US;
     boolean needed = outage && nowUs - outageSinceUs < MAX_DURATION_US;
-    if (receiver != null && (!needed || receiver.getDuty() == Duty.MEMBER)) {
-      endDownload(nowUs);
-    } else if (receiver == null && needed) {
-      beginDownload(nowUs);
+    for (Candidate receiver : new ArrayList<>(receivers)) {
+      if (!needed || receiver.getDuty() == Duty.MEMBER) {
+        removePhone(nowUs, receiver);
+      }
     }
-    for (Head head : table.heads) {
-      head.copyReceiver = receiver == null ? null : receiver.session;
-    }
-  }
-
-  private void beginDownload(long nowUs) {
-    Candidate standby =
-        pool.standbys.stream()
-            .filter(phone -> phone.getDuty() == Duty.STANDBY)
-            .filter(phone -> nowUs - phone.session.getHeardAtUs() < SILENCE_US)
-            .findFirst()
-            .orElse(null);
-    if (standby != null
-        && downloaders.canAdmit(standby.session.phoneId)
-        && starts.tryTake(nowUs, 1, STARTS_PER_SECOND, MAX_BURST_COUNT)) {
-      receiver = standby;
-      downloaders.beginDownload(standby.session.phoneId);
+    if (needed && receivers.isEmpty()) {
+      addReceivers(nowUs);
     }
   }
 
-  /** Ends the copying to {@code candidate}, whose session ends. */
-  void removePhone(long nowUs, Candidate candidate) {
-    if (candidate == receiver) {
-      endDownload(nowUs);
+  private void addReceivers(long nowUs) {
+    for (Candidate standby : pool.standbys) {
+      if (receivers.size() < table.heads.size()
+          && standby.getDuty() == Duty.STANDBY
+          && nowUs - standby.session.getHeardAtUs() < SILENCE_US
+          && downloaders.canAdmit(standby.session.phoneId)
+          && (!receivers.isEmpty() || starts.tryTake(nowUs, 1, STARTS_PER_SECOND, MAX_BURST_COUNT))) {
+        receivers.add(standby);
+        downloaders.beginDownload(standby.session.phoneId);
+      }
+    }
+    for (int index = 0; index < table.heads.size() && !receivers.isEmpty(); index++) {
+      table.heads.get(index).copyReceiver = receivers.get(index % receivers.size());
     }
   }
 
-  private void endDownload(long nowUs) {
-    downloaders.endDownload(nowUs, Objects.requireNonNull(receiver).session.phoneId);
-    receiver = null;
-    table.heads.forEach(head -> head.copyReceiver = null);
+  /** Ends the copying to {@code phone}, if there is any. */
+  void removePhone(long nowUs, Candidate phone) {
+    if (receivers.remove(phone)) {
+      downloaders.endDownload(nowUs, phone.session.phoneId);
+      table.heads.stream()
+          .filter(head -> head.copyReceiver == phone)
+          .forEach(head -> head.copyReceiver = null);
+    }
   }
 }

@@ -335,10 +335,8 @@ public final class ClusterScheduler {
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
     for (Head head : leases.getHeads()) {
-      if (head.copyReceiver != null) {
-        striper.copyShares(nowUs, head, head.copyReceiver);
-      }
-    }
+ striper.copyShares(nowUs, head);
+}
     ClusterPart current = part;
     if (current == null || !hasWork(current)) {
       return;

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,5 +52,10 @@ record Share(
         recodedCount,
         0,
         holders);
+  }
+
+  /** Returns the broadcasts of its record alone. */
+  Share dropFrames() {
+    return new Share(createdAtUs, entry, purpose, Collections.emptyList(), 0, broadcastCount, holders);
   }
 }

@@ -308,20 +308,27 @@ final class Striper {
     return symbols;
   }
 
-  /** Sends the live symbols that {@code head} has not transmitted to {@code receiver} too. */
-  void copyShares(long nowUs, Head head, Session receiver) {
+  /** Copies the live shares that {@code head} has not transmitted, if a standby awaits them. */
+  void copyShares(long nowUs, Head head) {
+    Session receiver = head.findCopySession();
+    if (receiver == null) {
+      return;
+    }
     for (SentShare sent : history) {
       Share share = sent.share;
       if (sent.head == head
           && !sent.copied
-          && sent.sentAtUs >= Math.max(head.transmittedUpToUs, nowUs - HISTORY_US)
-          && !share.symbols().isEmpty()) {
+          && sent.sentAtUs >= Math.max(head.transmittedUpToUs, nowUs - HISTORY_US)) {
         sent.copied = true;
         downlink.sendRecord(receiver, share.entry().record, 0);
         downlink.sendStripe(
             receiver,
             new DownlinkMessage.Stripe(
-                share.entry().info.id(), nowUs, true, 0, encodeSymbols(share)));
+                share.entry().info.id(),
+                nowUs,
+                true,
+                share.symbols().size() + share.recodedCount(),
+                encodeSymbols(share)));
       }
     }
   }
@@ -403,7 +410,7 @@ final class Striper {
     }
     for (SentShare sent : history) {
       if (sent.head == head && sent.sentAtUs >= head.transmittedUpToUs) {
-        pending.add(sent.share);
+        pending.add(sent.copied && head.areCopiesTransmitted() ? sent.share.dropFrames() : sent.share);
       }
     }
   }

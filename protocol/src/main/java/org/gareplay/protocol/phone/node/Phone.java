@@ -399,7 +399,7 @@ public final class Phone implements PhoneNode {
       if (generation != null) {
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
         head.onStripe(stripe);
-        headRelay.onStripe(generation, stripe);
+        headRelay.onStripe(generation, stripe, head.isStandby());
         if (stripe.optional() && !stripe.live() && !head.isActive()) {
           relay.onStripe(generation, stripe);
         } else if (stripe.quota() == 0 && !stripe.live()) {

@@ -149,6 +149,8 @@ public final class HeadRelay {
     }
     if (assignment != null) {
       transmitter.transmitFrames(assignment.schedule(), active);
+    } else {
+      symbols.removeExpiredEntries();
     }
   }
 
@@ -185,9 +187,11 @@ public final class HeadRelay {
     }
   }
 
-  public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
+  public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe, boolean standby) {
     downlinkMeter.addStripe(timer.getNowUs(), stripe);
-    if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
+    if (assignment == null && standby && stripe.live()) {
+      symbols.addStripe(generation, stripe); // A suspect head's copy, which waits for a takeover.
+    } else if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
       generation.striped |= stripe.live();
       generation.segment.local |= stripe.live();
       generation.suppliedAtUs =

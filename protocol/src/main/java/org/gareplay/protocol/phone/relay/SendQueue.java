@@ -185,6 +185,11 @@ final class SendQueue {
   }
 
   boolean hasWork() {
+    removeExpiredEntries();
+    return selectEntry() != null;
+  }
+
+  void removeExpiredEntries() {
     entries.removeIf(
         entry ->
             entry.expiresAtUs <= timer.getNowUs()
@@ -197,7 +202,6 @@ final class SendQueue {
     if (entries.isEmpty()) {
       recoder.releaseContents();
     }
-    return selectEntry() != null;
   }
 
   private @Nullable SendEntry selectEntry() {

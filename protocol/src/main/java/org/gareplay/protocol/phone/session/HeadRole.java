@@ -97,6 +97,10 @@ public final class HeadRole {
     return isActive() && assignment != null && assignment.headIds().size() == 1;
   }
 
+  public boolean isStandby() {
+    return duty == Duty.STANDBY;
+  }
+
   public boolean isActive() {
     return duty.isTransmitting();
   }
