@@ -1,15 +1,16 @@
 package org.gareplay.emulator.simulate;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.gareplay.emulator.campaign.ScenarioGenerator;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the relaying that need the channel's and the tower's models. */
@@ -68,17 +69,23 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'action':'pause','duration_s':2", "'action':'cut','links':['tower'],'duration_s':3"})
+  @ValueSource(
+      strings = {
+        "'action':'pause','duration_s':2",
+        "'action':'cut','links':['tower'],'duration_s':3"
+      })
   void edgeThatReturns_keepsTheHeads(String fault) throws IOException {
-    Report report =
-        runScenario(
-            createSmallScenario(
-                "duration_s=15",
-                "warmup_s=4",
-                "streams.0.segment_ms=200",
-                "events=[{'at_s':7.3," + fault + ",'target':{'role':'edge','count':1,'clusters':[0]}}]"));
+    runScenario(
+        createSmallScenario(
+            "duration_s=15",
+            "warmup_s=4",
+            "streams.0.segment_ms=200",
+            "events=[{'at_s':7.3,"
+                + fault
+                + ",'target':{'role':'edge','count':1,'clusters':[0]}}]"));
 
-    assertAtMost(report, "false_takeovers", 0);
+    assertThat(readEvents(HistoryEvent.HeadStarted.class))
+        .noneMatch(start -> start.timeUs() > 7_300_000 && start.timeUs() < 11_000_000);
   }
 
   @Test
@@ -112,5 +119,4 @@ class RelayFaultTest extends SimulationFixture {
             "streams.0.segment_ms=200",
             "events=[{'at_s':[8,10],'action':'set','target':{'role':'head','count':3},'values':{'phones.downlink_mbps':0.05}}]"));
   }
-
 }

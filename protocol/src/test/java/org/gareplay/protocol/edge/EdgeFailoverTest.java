@@ -113,12 +113,15 @@ class EdgeFailoverTest {
     preferred.running = true;
     // A paused process reads the messages that were sent meanwhile.
     network.phones.forEach(
-        phone -> preferred.node.onPhoneMessage(network.getNowUs(), phone.id, new UplinkMessage.Leave(1).toBytes()));
+        phone ->
+            preferred.node.onPhoneMessage(
+                network.getNowUs(), phone.id, new UplinkMessage.Leave(1).toBytes()));
     heads.forEach(TestPhone::clearTraffic);
     network.runFor(SECOND_US);
 
     assertThat(heads).flatMap(head -> head.listDownlink(DownlinkMessage.Dismissal.class)).isEmpty();
-    assertThat(preferred.listHeadIds()).hasSameElementsAs(heads.stream().map(head -> head.id).toList());
+    assertThat(preferred.listHeadIds())
+        .hasSameElementsAs(heads.stream().map(head -> head.id).toList());
   }
 
   @Test

@@ -160,7 +160,9 @@ public final class HeadLeases {
     if (lease != null) {
       table.reportLoss(nowUs, lease);
       table.revokeLease(nowUs, lease, planned);
-      if (planned && nowUs - candidate.getReportedAtUs() > SILENCE_US + session.roundTrip.getMinimumUs() / 2) {
+      if (planned
+          && nowUs - candidate.getReportedAtUs()
+              > SILENCE_US + session.roundTrip.getMinimumUs() / 2) {
         // It left while this edge was paused or cut off, so its next claim is no stale one.
         session.dutyRecord.forgetTermEnd();
       }

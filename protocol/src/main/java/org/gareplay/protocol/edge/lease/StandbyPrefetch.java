@@ -11,8 +11,8 @@ import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.Duty;
 
 /**
- * Has each head's stripes copied to one of the first standbys while no head seems to deliver them. A
- * takeover needs no round trip, but would have no new video to send until one had passed.
+ * Has each head's stripes copied to one of the first standbys while no head seems to deliver them.
+ * A takeover needs no round trip, but would have no new video to send until one had passed.
  */
 final class StandbyPrefetch {
   /** By then a takeover has been reported, and the deputy gets stripes of its own. */
@@ -62,7 +62,8 @@ final class StandbyPrefetch {
           && standby.getDuty() == Duty.STANDBY
           && nowUs - standby.session.getHeardAtUs() < SILENCE_US
           && downloaders.canAdmit(standby.session.phoneId)
-          && (!receivers.isEmpty() || starts.tryTake(nowUs, 1, STARTS_PER_SECOND, MAX_BURST_COUNT))) {
+          && (!receivers.isEmpty()
+              || starts.tryTake(nowUs, 1, STARTS_PER_SECOND, MAX_BURST_COUNT))) {
         receivers.add(standby);
         downloaders.beginDownload(standby.session.phoneId);
       }

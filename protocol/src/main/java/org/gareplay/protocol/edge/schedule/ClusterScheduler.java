@@ -335,8 +335,8 @@ public final class ClusterScheduler {
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
     for (Head head : leases.getHeads()) {
- striper.copyShares(nowUs, head);
-}
+      striper.copyShares(nowUs, head);
+    }
     ClusterPart current = part;
     if (current == null || !hasWork(current)) {
       return;

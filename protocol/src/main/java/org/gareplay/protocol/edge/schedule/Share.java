@@ -56,6 +56,7 @@ record Share(
 
   /** Returns the broadcasts of its record alone. */
   Share dropFrames() {
-    return new Share(createdAtUs, entry, purpose, Collections.emptyList(), 0, broadcastCount, holders);
+    return new Share(
+        createdAtUs, entry, purpose, Collections.emptyList(), 0, broadcastCount, holders);
   }
 }

@@ -410,7 +410,8 @@ final class Striper {
     }
     for (SentShare sent : history) {
       if (sent.head == head && sent.sentAtUs >= head.transmittedUpToUs) {
-        pending.add(sent.copied && head.areCopiesTransmitted() ? sent.share.dropFrames() : sent.share);
+        pending.add(
+            sent.copied && head.areCopiesTransmitted() ? sent.share.dropFrames() : sent.share);
       }
     }
   }
