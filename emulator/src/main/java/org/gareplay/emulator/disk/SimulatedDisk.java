@@ -47,6 +47,8 @@ public final class SimulatedDisk implements Disk {
   private final List<Extent> unwrittenExtents = new ArrayList<>();
 
   private boolean nextSyncFailing;
+  private int syncedFileCount;
+  private int remainingSyncStepCount;
   private long backingBytes;
   private long freeBytes = Long.MAX_VALUE / 2;
 
@@ -230,7 +232,19 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void beginSync() {
     modifiedNames.forEach(name -> syncingFiles.put(name, Optional.ofNullable(files.get(name))));
+    remainingSyncStepCount = (int) modifiedNames.stream().filter(files::containsKey).count();
     modifiedNames.clear();
+  }
+
+  /** Reports one file of the running sync as finished. Returns whether further ones remain. */
+  public boolean advanceSync() {
+    syncedFileCount++;
+    return --remainingSyncStepCount > 0;
+  }
+
+  @Override
+  public int getSyncedFileCount() {
+    return syncedFileCount;
   }
 
   @Override

@@ -48,6 +48,8 @@ final class CommitScheduler {
 
   void startReplication(Collection<PublisherSession> sessions) {
     if (sessions.stream().allMatch(session -> session.waiting.isEmpty())) {
+      // All windows may be in flight. The delay must still limit the segments that follow them.
+      sessions.forEach(this::noteDelay);
       return;
     }
     List<PublisherSession> ranked =
@@ -60,14 +62,12 @@ final class CommitScheduler {
         CompleteSegment segment = session.waiting.remove();
         session.replicating.add(segment);
         SegmentBuilder.Result result = segment.result();
-        replicatingBytes += result.byteCount();
+        replicatingBytes += segment.getCostBytes();
         result.replicateContents(
             log,
             blob -> entries.proposeChange(new Change(segment.token(), result.segment()), blob));
       }
-      if (isDelayed(session)) {
-        session.delayedAtUs = context.getNowUs();
-      }
+      noteDelay(session);
       replicatingBytes -= session.getReplicatingBytes();
       limitBytes =
           Math.min(
@@ -89,10 +89,16 @@ final class CommitScheduler {
     return !session.waiting.isEmpty() && getOverdueUs(session.waiting.element()) >= 0;
   }
 
+  private void noteDelay(PublisherSession session) {
+    if (isDelayed(session)) {
+      session.delayedAtUs = context.getNowUs();
+    }
+  }
+
   private boolean isDelayed(PublisherSession session) {
     long maxDelayUs = MAX_QUEUE_DELAY_US + SYNCS_PER_COMMIT * context.getSyncDurationUs();
     return isOverdue(session.getOldestSegment(), maxDelayUs)
-        || (session.isWindowFull() && isOverdue(session.getNewestSegment(), 0));
+        || (isOverdue(session.getNewestSegment(), 0) && session.isWindowFull());
   }
 
   /** A stream keeps up while each commit ends before the next segment does, whatever its size. */

@@ -10,7 +10,14 @@ final class PublisherSession {
   static final long NO_SEQUENCE = -1;
 
   /** A segment whose last chunk arrived at the local time {@code receivedAtUs}. */
-  record CompleteSegment(long token, SegmentBuilder.Result result, long receivedAtUs) {}
+  record CompleteSegment(long token, SegmentBuilder.Result result, long receivedAtUs) {
+    /** Each segment takes one fsync, however small it is. */
+    private static final int MIN_COST_BYTES = 128 << 10;
+
+    int getCostBytes() {
+      return Math.max(MIN_COST_BYTES, result.byteCount());
+    }
+  }
 
   final String stream;
   final long publisherId;
@@ -71,7 +78,7 @@ final class PublisherSession {
   }
 
   int getReplicatingBytes() {
-    return replicating.stream().mapToInt(segment -> segment.result.byteCount()).sum();
+    return replicating.stream().mapToInt(CompleteSegment::getCostBytes).sum();
   }
 
   private Stream<CompleteSegment> streamSegments() {

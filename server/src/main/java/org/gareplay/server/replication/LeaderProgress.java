@@ -55,7 +55,7 @@ final class LeaderProgress {
     }
     if (!leading
         || commitIndex != store.getCommitIndex()
-        || commitIndex == store.getEntries().size()) {
+        || commitIndex >= store.getDurableIndex()) {
       commitIndex = store.getCommitIndex();
       advancedAtUs = nowUs;
     }

@@ -42,6 +42,11 @@ public interface Disk extends AutoCloseable {
   /** Blocks until the selected writes are durable. May run concurrently with the other methods. */
   void completeSync();
 
+  /** Returns a counter that rises whenever {@link #completeSync} has finished one file. */
+  default int getSyncedFileCount() {
+    return 0;
+  }
+
   @Override
   void close();
 }

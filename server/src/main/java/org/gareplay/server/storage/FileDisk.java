@@ -1,6 +1,7 @@
 package org.gareplay.server.storage;
 
 import java.io.Closeable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,7 @@ public final class FileDisk implements Disk {
   private final FileChannel lockChannel;
   private Set<Path> modifiedPaths = new LinkedHashSet<>();
   private volatile Set<Path> syncingPaths = Set.of();
+  private final AtomicInteger syncedFileCount = new AtomicInteger();
 
   /** Creates {@code directory} if necessary, and locks it. */
   public FileDisk(Path directory) throws IOException {
@@ -198,12 +200,18 @@ public final class FileDisk implements Disk {
     for (Path path : syncingPaths) {
       try (FileChannel channel = FileChannel.open(path)) {
         channel.force(true);
+        syncedFileCount.incrementAndGet();
       } catch (NoSuchFileException ignored) {
         // The file was deleted after it was written.
       } catch (IOException e) {
         throw new UncheckedIOException("cannot fsync " + path + ": " + e.getMessage(), e);
       }
     }
+  }
+
+  @Override
+  public int getSyncedFileCount() {
+    return syncedFileCount.get();
   }
 
   @Override

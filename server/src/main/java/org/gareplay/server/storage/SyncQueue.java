@@ -13,6 +13,13 @@ public final class SyncQueue {
   private long syncStartUs;
   private long lastDurationUs = -1;
 
+  /** A sync covers many files. These describe the fsync calls of the running sync and the last. */
+  private int syncedFileCount;
+
+  private long fsyncStartUs;
+  private long maxFsyncDurationUs;
+  private long lastFsyncDurationUs = -1;
+
   /** The duration of the sync before the last, or -1 if there was none. */
   private long previousDurationUs = -1;
 
@@ -32,13 +39,26 @@ public final class SyncQueue {
 
   /** Starts a sync if one is needed and none is running. Call it at the end of each event. */
   public void startPendingSync(long nowUs) {
+    if (runningSyncActions != null && disk.getSyncedFileCount() != syncedFileCount) {
+      finishFsyncs(nowUs);
+    }
     if (runningSyncActions == null && nextSyncActions != null) {
       runningSyncActions = nextSyncActions;
       nextSyncActions = null;
       syncStartUs = nowUs;
+      fsyncStartUs = nowUs;
+      maxFsyncDurationUs = 0;
       disk.beginSync();
       syncRequester.run();
     }
+  }
+
+  private void finishFsyncs(long nowUs) {
+    int count = disk.getSyncedFileCount();
+    maxFsyncDurationUs =
+        Math.max(maxFsyncDurationUs, (nowUs - fsyncStartUs) / Math.max(1, count - syncedFileCount));
+    syncedFileCount = count;
+    fsyncStartUs = nowUs;
   }
 
   public void onDiskSynced(long nowUs) {
@@ -47,17 +67,19 @@ public final class SyncQueue {
     runningSyncActions = null;
     previousDurationUs = lastDurationUs;
     lastDurationUs = nowUs - syncStartUs;
+    finishFsyncs(nowUs);
+    lastFsyncDurationUs = maxFsyncDurationUs;
     actions.forEach(Runnable::run);
   }
 
-  /** Returns the duration of the last sync, or of the running one if that is longer. */
+  /** Returns the longest fsync of the last sync, or the running one's duration if that is longer. */
   public long getSyncDurationUs(long nowUs) {
-    return Math.max(lastDurationUs, getRunningSyncDurationUs(nowUs));
+    return Math.max(lastFsyncDurationUs, getRunningSyncDurationUs(nowUs));
   }
 
-  /** Returns 0 if no sync is running. */
+  /** Returns the duration of the running fsync, or 0 if no sync is running. */
   public long getRunningSyncDurationUs(long nowUs) {
-    return runningSyncActions == null ? 0 : nowUs - syncStartUs;
+    return runningSyncActions == null ? 0 : nowUs - fsyncStartUs;
   }
 
   /**
@@ -65,7 +87,7 @@ public final class SyncQueue {
    * pause of this process or one stall of the disk.
    */
   public long estimateSyncDurationUs(long nowUs) {
-    long durationUs = getSyncDurationUs(nowUs);
+    long durationUs = Math.max(lastDurationUs, runningSyncActions == null ? 0 : nowUs - syncStartUs);
     return previousDurationUs < 0 ? durationUs : Math.min(durationUs, previousDurationUs);
   }
 }

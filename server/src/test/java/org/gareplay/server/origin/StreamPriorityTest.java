@@ -58,6 +58,24 @@ class StreamPriorityTest extends ThreeReplicaFixture {
         .allMatch(delayMs -> delayMs < VirtualCluster.PLAYOUT_DELAY_MS + 5 * fsyncMs + 10);
   }
 
+  /** The disks store at most 12 of 15 files per second. An outage first leaves a backlog. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8000})
+  void shouldKeepTheLeaderAndTheTopStreamIfDisksSyncTooFewFiles(int outageMs) {
+    int term = cluster.getOrigin(leaderId).getStatus().replica().term();
+    for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
+      node.fsyncUs = 80_000;
+      node.syncingSerially = true;
+    }
+    publishers.forEach(node -> cluster.setIsolated(node.id, true));
+    cluster.advanceMs(outageMs);
+    publishers.forEach(node -> cluster.setIsolated(node.id, false));
+    cluster.advanceMs(40_000);
+
+    assertThat(cluster.getOrigin(leaderId).getStatus().replica().term()).isEqualTo(term);
+    assertThat(publishers.get(0).nodePublisher.getSpooledSegmentCount()).isLessThan(15);
+  }
+
   @Test
   void shouldNotCountPunctualSegmentsThatFillTheWindowAsOverload() {
     cluster.executeCommand(leaderId, new Command.RankStreams(List.of("live"))).requireOk();

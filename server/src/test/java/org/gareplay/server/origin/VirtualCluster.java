@@ -62,6 +62,10 @@ final class VirtualCluster implements AutoCloseable {
 
     long fsyncUs = 5000;
     boolean syncHanging;
+
+    /** Whether each file of a sync takes {@link #fsyncUs}, rather than all of them together. */
+    boolean syncingSerially;
+
     long sendDelayUs = 1000;
     long pausedUntilUs;
 
@@ -164,7 +168,7 @@ final class VirtualCluster implements AutoCloseable {
       scheduleCall(
           nowUs + fsyncUs,
           () -> {
-            if (syncHanging) {
+            if (syncHanging || (syncingSerially && disk.advanceSync())) {
               requestDiskSync();
               return;
             }
