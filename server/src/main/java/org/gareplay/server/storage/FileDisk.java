@@ -1,5 +1,10 @@
 package org.gareplay.server.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.io.Closeable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.io.EOFException;
@@ -23,6 +28,7 @@ import java.util.stream.Stream;
 /** A {@link Disk} in a directory that only one process at a time, and only its owner, may use. */
 public final class FileDisk implements Disk {
   private static final String LOCK_FILE = "lock";
+  private static final int SYNC_THREAD_COUNT = 16;
   private static final int REWRITE_CHUNK_BYTES = 1 << 20;
 
   private interface FileOperation<T> {
@@ -34,6 +40,10 @@ public final class FileDisk implements Disk {
   private Set<Path> modifiedPaths = new LinkedHashSet<>();
   private volatile Set<Path> syncingPaths = Set.of();
   private final AtomicInteger syncedFileCount = new AtomicInteger();
+
+  /** Concurrent fsync calls share the file system's journal commits and the device's latency. */
+  private final ExecutorService syncThreads =
+      Executors.newFixedThreadPool(SYNC_THREAD_COUNT, new DefaultThreadFactory("fsync", true));
 
   /** Creates {@code directory} if necessary, and locks it. */
   public FileDisk(Path directory) throws IOException {
@@ -197,15 +207,25 @@ public final class FileDisk implements Disk {
 
   @Override
   public void completeSync() {
-    for (Path path : syncingPaths) {
-      try (FileChannel channel = FileChannel.open(path)) {
-        channel.force(true);
-        syncedFileCount.incrementAndGet();
-      } catch (NoSuchFileException ignored) {
-        // The file was deleted after it was written.
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot fsync " + path + ": " + e.getMessage(), e);
-      }
+    try {
+      CompletableFuture.allOf(
+              syncingPaths.stream()
+                  .map(path -> CompletableFuture.runAsync(() -> syncPath(path), syncThreads))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void syncPath(Path path) {
+    try {
+      Directories.syncPath(path);
+      syncedFileCount.incrementAndGet();
+    } catch (NoSuchFileException ignored) {
+      // The file was deleted after it was written.
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot fsync " + path + ": " + e.getMessage(), e);
     }
   }
 
@@ -216,6 +236,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void close() {
+    syncThreads.shutdown();
     runOperation(
         LOCK_FILE,
         () -> {

@@ -54,10 +54,8 @@ public final class SyncQueue {
   }
 
   private void finishFsyncs(long nowUs) {
-    int count = disk.getSyncedFileCount();
-    maxFsyncDurationUs =
-        Math.max(maxFsyncDurationUs, (nowUs - fsyncStartUs) / Math.max(1, count - syncedFileCount));
-    syncedFileCount = count;
+    maxFsyncDurationUs = Math.max(maxFsyncDurationUs, nowUs - fsyncStartUs);
+    syncedFileCount = disk.getSyncedFileCount();
     fsyncStartUs = nowUs;
   }
 
