@@ -70,7 +70,9 @@ public final class SyncQueue {
     actions.forEach(Runnable::run);
   }
 
-  /** Returns the longest fsync of the last sync, or the running one's duration if that is longer. */
+  /**
+   * Returns the longest fsync of the last sync, or the running one's duration if that is longer.
+   */
   public long getSyncDurationUs(long nowUs) {
     return Math.max(lastFsyncDurationUs, getRunningSyncDurationUs(nowUs));
   }
@@ -85,7 +87,8 @@ public final class SyncQueue {
    * pause of this process or one stall of the disk.
    */
   public long estimateSyncDurationUs(long nowUs) {
-    long durationUs = Math.max(lastDurationUs, runningSyncActions == null ? 0 : nowUs - syncStartUs);
+    long durationUs =
+        Math.max(lastDurationUs, runningSyncActions == null ? 0 : nowUs - syncStartUs);
     return previousDurationUs < 0 ? durationUs : Math.min(durationUs, previousDurationUs);
   }
 }
