@@ -35,6 +35,9 @@ public record Directory(
 
   static final int TYPE_CODE = 3;
 
+  /** Distinguishes the optional {@code stoppedIds} from the fields of later versions. */
+  private static final int STOPPED_IDS_TAG = 1;
+
   /** What a node assumes until it has received a directory. */
   public static final Directory EMPTY = new Directory(-1, 0, 2000, Collections.emptyList());
 
@@ -137,7 +140,7 @@ public record Directory(
         streams.set(rank, streams.get(rank).withTitle(reader.readString()).withEnded(ended));
       }
     }
-    if (reader.getRemaining() == 0) {
+    if (reader.getRemaining() == 0 || reader.readUint8() != STOPPED_IDS_TAG) {
       return new Directory(version, matchId, playoutDelayMs, streams);
     }
     List<Integer> stoppedIds = reader.readList(SignedRecord.MAX_BYTES, WireReader::readInt32);
@@ -165,6 +168,7 @@ public record Directory(
     writer.writeInt16(endedMask);
     streams.forEach(entry -> writer.writeString(entry.title.equals(entry.name) ? "" : entry.title));
     if (!stoppedIds.isEmpty() || removedId != 0) {
+      writer.writeInt8(STOPPED_IDS_TAG);
       writer.writeList(stoppedIds, WireWriter::writeInt32).writeInt32(removedId);
     }
   }
