@@ -5,4 +5,4 @@
 - **Cause:** The socket's read timeout was set before the format was known, and the decoder's timeout grew only by the first fragment.
 - **Fix:** The decoder alone detects a stall. It allows for the longest fragment so far, and for 15 s until three fragments are alike.
 - **Test:** `SourceRecoveryTest.waitsForTheNextLongFragmentOverTcp`, `FragmentTrackerTest`. The former replaces a test that could only have passed after 31 s.
-- **Cost:** A stalled TCP or SRT source loses the frames that ffmpeg still holds, as the other transports do. A silent connection occupies such a listener for 18 s instead of 3.
+- **Cost:** A silent MP4 source with uneven fragments is reconnected after 18 s instead of 3. A connection that sends nothing occupies a TCP or SRT listener as long.

@@ -93,6 +93,9 @@ final class FanFeed {
   private final ByteArrayOutputStream openSegment = new ByteArrayOutputStream();
   private int flushSeconds;
 
+  /** Whether the thread waits for the origin or catches up, so that its sender is not to blame. */
+  private volatile boolean behind;
+
   /** The feed's earlier recording on this replica, whose video is published first. */
   private @Nullable FanFeed predecessor;
 
@@ -191,7 +194,7 @@ final class FanFeed {
     long ageNs = System.nanoTime() - startNs;
     Clip.State currentState = readState();
     if (released || abortReason.get() != null) {
-      if (available && ++flushSeconds > FLUSH_TIMEOUT_SECONDS) {
+      if (available && !behind && ++flushSeconds > FLUSH_TIMEOUT_SECONDS) {
         cancelTranscoding();
       }
     } else if (idleSeconds.updateAndGet(
@@ -251,6 +254,7 @@ final class FanFeed {
     String loss = "";
     try (camera) {
       CaptureChunk first = readFirstApprovedChunk();
+      behind = true;
       FanFeed previous = predecessor;
       predecessor = null;
       if (previous != null) {
@@ -347,7 +351,10 @@ final class FanFeed {
     try (UploadCamera recovering = source.getCamera()) {
       recoveryCamera = recovering;
       StopFilter stops = new StopFilter(replica, name);
-      stops.setInitialAge(getNowMs() - recording.getStartedAtMs() - source.getPositionMs());
+      long ageMs = estimateAgeMs(source);
+      stops.setInitialAge(ageMs);
+      recovering.setInitialAge(Duration.ofMillis(ageMs));
+      behind = false;
       return publishChunks(source, cancelled ? null : readChunk(source), stops);
     }
   }
@@ -365,16 +372,19 @@ final class FanFeed {
         boolean lastRecording = source.equals(transcoder);
         CaptureChunk chunk = first;
         while (chunk != null) {
+          long ageMs = lastRecording ? 0 : estimateAgeMs(source);
+          behind = ageMs > 0;
           CaptureChunk admitted = stops.filterChunk(chunk);
           if (admitted != null) {
             boolean endOfFeed = lastRecording && chunk.getDurationMs() == 0 && !released;
-            spool.addChunk(admitted, source.getSegmentToken(), endOfFeed);
+            spool.addChunk(admitted, source.getSegmentToken(), endOfFeed, ageMs);
           }
           chunk =
               chunk.isEndOfSegment() && readState() != Clip.State.PUBLISHED
                   ? null
                   : readChunk(source);
         }
+        behind = true;
         drained = spool.awaitSaved(() -> replicaStopping);
         unsavedMs = spool.getUnsavedMs() + stops.getWithheldMs();
       }
@@ -390,6 +400,11 @@ final class FanFeed {
     return unsavedMs > 0
         ? loss + "; " + unsavedMs / 1000.0 + " s of its video were not saved"
         : loss;
+  }
+
+  /** Returns how long ago the latest chunk was filmed, if its recording started without delay. */
+  private long estimateAgeMs(RecordingTranscoder source) {
+    return Math.max(0, getNowMs() - source.getRecording().getStartedAtMs() - source.getPositionMs());
   }
 
   private long getNowMs() {

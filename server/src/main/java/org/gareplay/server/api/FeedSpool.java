@@ -76,10 +76,10 @@ final class FeedSpool implements AutoCloseable {
     return options.dataDirectory().resolve("gareplay-feeds");
   }
 
-  void addChunk(CaptureChunk chunk, long segmentToken, boolean endOfFeed) {
+  void addChunk(CaptureChunk chunk, long segmentToken, boolean endOfFeed, long ageMs) {
     publisher.setSegmentToken(segmentToken);
     addedMs += chunk.getDurationMs();
-    publisher.addChunk(chunk, endOfFeed);
+    publisher.addChunk(chunk, endOfFeed, 1000 * ageMs);
   }
 
   /**

@@ -140,6 +140,7 @@ final class RecordingReplicator implements AutoCloseable {
         });
   }
 
+  /** After a failure, the transfer assumes a complete copy, which the peer's answer corrects. */
   private CompletableFuture<Long> enqueueTransfer(Destination destination, Transfer transfer) {
     return transfers.compute(
         destination,
@@ -147,7 +148,7 @@ final class RecordingReplicator implements AutoCloseable {
             startTransfer(
                 previous == null
                     ? CompletableFuture.completedFuture(0L)
-                    : previous.exceptionally(failure -> 0L),
+                    : previous.exceptionally(failure -> key.recording().getByteCount()),
                 transfer));
   }
 

@@ -27,6 +27,7 @@ public final class UploadCamera implements Camera {
   private final Pipeline pipeline;
   private final OutputStream inputStream;
   private final Pacer pacer = new Pacer();
+  private Duration maxLead = MAX_LEAD;
 
   private UploadCamera(
       String url, List<String> seekOptions, StreamFormat format, @Nullable StartPoint start)
@@ -58,6 +59,11 @@ public final class UploadCamera implements Camera {
                 "-noaccurate_seek -seek_timestamp 1 -ss %dus",
                 start.timestampUs() - SEEK_MARGIN_US);
     return new UploadCamera("file:" + file.toAbsolutePath(), seekOptions, format, start);
+  }
+
+  /** Lets the output catch up on an input that started {@code age} ago. */
+  public void setInitialAge(Duration age) {
+    maxLead = MAX_LEAD.plus(age);
   }
 
   /** Returns for how long the input has had only sound. */
@@ -96,7 +102,7 @@ public final class UploadCamera implements Camera {
 
   @Override
   public @Nullable CaptureChunk readChunk() throws IOException {
-    return pacer.awaitCapture(pipeline.readChunk(), MAX_LEAD);
+    return pacer.awaitCapture(pipeline.readChunk(), maxLead);
   }
 
   @Override
