@@ -35,6 +35,10 @@ final class FanFeed {
   private static final int IDLE_TIMEOUT_SECONDS = 15;
   private static final Duration APPROVAL_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration MAX_DURATION = Duration.ofMinutes(15);
+
+  /** After this long, a reachable peer that fails to send its copies no longer delays the feed. */
+  private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -107,9 +111,9 @@ final class FanFeed {
     name = clip.name();
     initialClip = clip;
     state = clip.state();
-    long nowMs = getNowMs();
+    long nowMs = replica.getOptions().hooks().clockUs().getAsLong() / 1000;
     startNs = System.nanoTime() - 1_000_000 * Math.max(0, nowMs - clip.createdAtMs());
-    long id = StoredRecording.createId(nowMs, replica.getOptions().replicaId());
+    long id = StoredRecording.createId(replica.getMatchTimeMs(), replica.getOptions().replicaId());
     StoredRecording recording = replicator.getStore().openRecording(name, id);
     transcoder = RecordingTranscoder.startLive(replica, recording);
     camera = transcoder.getCamera();
@@ -322,13 +326,14 @@ final class FanFeed {
 
   /** Waits through any outage. Returns null if the feed has moved or ended, or is cancelled. */
   private @Nullable List<StoredRecording> collectEarlierRecordings() {
+    long deadlineNs = System.nanoTime() + COLLECTION_TIMEOUT.toNanos();
     for (; !cancelled; LockSupport.parkNanos(RETRY_INTERVAL.toNanos())) {
       try {
         if (!host.isCurrentHost(name)) {
           return null;
         }
         if (!host.isRecovering(name)) {
-          replicator.collectRecordings(name);
+          replicator.collectRecordings(name, System.nanoTime() - deadlineNs < 0);
           List<StoredRecording> earlier = host.listAbandonedRecordings(name);
           // Otherwise the list may have the recording that a later host is transcoding.
           return host.isCurrentHost(name) ? earlier : null;
@@ -375,7 +380,8 @@ final class FanFeed {
           long ageMs = lastRecording ? 0 : estimateAgeMs(source);
           behind = ageMs > 0;
           CaptureChunk admitted = stops.filterChunk(chunk);
-          if (admitted != null) {
+          // The next host transcodes the interrupted segment whole.
+          if (admitted != null && !replicaStopping) {
             boolean endOfFeed = lastRecording && chunk.getDurationMs() == 0 && !released;
             spool.addChunk(admitted, source.getSegmentToken(), endOfFeed, ageMs);
           }
@@ -404,11 +410,9 @@ final class FanFeed {
 
   /** Returns how long ago the latest chunk was filmed, if its recording started without delay. */
   private long estimateAgeMs(RecordingTranscoder source) {
-    return Math.max(0, getNowMs() - source.getRecording().getStartedAtMs() - source.getPositionMs());
-  }
-
-  private long getNowMs() {
-    return replica.getOptions().hooks().clockUs().getAsLong() / 1000;
+    return Math.max(
+        0,
+        replica.getMatchTimeMs() - source.getRecording().getStartedAtMs() - source.getPositionMs());
   }
 
   /** Also updates the preview. Returns null once {@code source} has ended or failed. */

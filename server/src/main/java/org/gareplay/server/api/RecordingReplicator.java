@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.gareplay.server.api.StoredRecording.Checkpoint;
 import org.gareplay.server.origin.CommandException;
@@ -64,17 +65,21 @@ final class RecordingReplicator implements AutoCloseable {
   /** Blocks until a majority has all bytes of {@code recording} on its disks. */
   void replicateRecording(StoredRecording recording, Checkpoint checkpoint) throws IOException {
     recording.syncFiles(checkpoint);
-    awaitAnyPeer(peerId -> copyRecording(recording, peerId), "stored the piece");
+    awaitPeers(peerId -> copyRecording(recording, peerId), /* all= */ false, "stored the piece");
   }
 
-  /** Blocks until this replica has every piece of the feed that a majority has stored. */
-  void collectRecordings(String feedName) {
+  /**
+   * Blocks until this replica has the copies of {@code all} reachable peers, or else of one. A
+   * majority suffices unless one of its replicas has lost its disk.
+   */
+  void collectRecordings(String feedName, boolean all) {
     String path = "feeds/" + feedName + "/collect?replica=" + replica.getOptions().replicaId();
-    awaitAnyPeer(
+    awaitPeers(
         peerId ->
             startTransfer(
                 CompletableFuture.completedFuture(0L),
                 unused -> callPeer(peerId, "POST", path, new byte[0])),
+        all,
         "sent its copies of the feed");
   }
 
@@ -104,15 +109,24 @@ final class RecordingReplicator implements AutoCloseable {
   }
 
   /** With this replica, one peer is a majority of three. */
-  private void awaitAnyPeer(IntFunction<CompletableFuture<Long>> request, String action) {
+  private void awaitPeers(
+      IntFunction<CompletableFuture<Long>> request, boolean all, String action) {
     if (replica.getOptions().venue().origins().size() == 1) {
       return;
     }
+    List<Integer> peerIds = listPeerIds();
+    AtomicInteger missingCount = new AtomicInteger(all ? peerIds.size() : 1);
     CompletableFuture<Boolean> succeeded = new CompletableFuture<>();
+    Runnable countSuccess =
+        () -> {
+          if (missingCount.decrementAndGet() == 0) {
+            succeeded.complete(true);
+          }
+        };
     var unused =
         CompletableFuture.allOf(
-                listPeerIds().stream()
-                    .map(peerId -> request.apply(peerId).thenRun(() -> succeeded.complete(true)))
+                peerIds.stream()
+                    .map(peerId -> request.apply(peerId).thenRun(countSuccess))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((result, failure) -> succeeded.complete(false));
     if (!succeeded.completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredRecording {
   /**
-   * An identifier is the start time in milliseconds, followed by these bits of the replica's id.
+   * An identifier is the match time of the start in milliseconds, followed by these bits of the
+   * replica's id.
    */
   private static final int REPLICA_BITS = 2;
 

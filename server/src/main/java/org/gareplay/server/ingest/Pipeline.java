@@ -32,9 +32,6 @@ final class Pipeline implements AutoCloseable {
   /** The same for a source without timestamps, whose frame rate may fall at any time. */
   private static final long MIN_UNTIMED_WAIT_US = 20_000;
 
-  /** A quarter of a frame, because the previous picture may be three quarters late. */
-  private static final long MAX_START_ERROR_US = 8000;
-
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record HeldPicture(DecoderLog.Picture event, byte[] bytes) {}
 
@@ -43,8 +40,7 @@ final class Pipeline implements AutoCloseable {
   private final Decoder decoder;
   private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
-  private final @Nullable StartPoint start;
-  private @Nullable Long startUs;
+  private final @Nullable StartFilter startFilter;
   private final RewindFilter rewindFilter;
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private @Nullable OverloadGuard overloadGuard;
@@ -77,7 +73,7 @@ final class Pipeline implements AutoCloseable {
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
     this.input = input;
-    this.start = start;
+    startFilter = start == null ? null : new StartFilter(start);
     this.format = format;
     synchroniser = new Synchroniser(input.live());
     rewindFilter = new RewindFilter(input.name());
@@ -147,7 +143,7 @@ final class Pipeline implements AutoCloseable {
         synchroniser.finishOutput(decoder.getIndexedEndUs());
       }
       failure.complete(
-          ladder.isDone() || start != null
+          ladder.isDone() || startFilter != null
               ? null
               : new InvalidVideoException(input.name() + " has no decodable video frame"));
     } catch (IOException e) {
@@ -188,7 +184,7 @@ final class Pipeline implements AutoCloseable {
       if (frame.event() instanceof DecoderLog.Picture picture) {
         latestPictureUs = picture.timestampUs();
         picturelessUs.set(0);
-        if (precedesStart(picture.timestampUs())) {
+        if (startFilter != null && !startFilter.admitPicture(picture.timestampUs())) {
           continue;
         }
         if (isUntimed()) {
@@ -207,16 +203,6 @@ final class Pipeline implements AutoCloseable {
       }
       decoder.setMaxPause(fragmented ? fragments.getMaxPauseUs() : 0);
     }
-  }
-
-  private boolean precedesStart(long pictureUs) {
-    if (start == null || ladder.isDone() || !pictures.isEmpty()) {
-      return false;
-    }
-    if (startUs == null) {
-      startUs = start.resolveTimestampUs(pictureUs);
-    }
-    return pictureUs < startUs - MAX_START_ERROR_US;
   }
 
   private boolean hasAudio() {
@@ -303,8 +289,8 @@ final class Pipeline implements AutoCloseable {
           new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
-      if (startUs != null) {
-        synchroniser.setStart(startUs);
+      if (startFilter != null) {
+        synchroniser.setStart(startFilter.getTimestampUs());
       }
     }
     for (HeldPicture picture = pictures.poll(); picture != null; picture = pictures.poll()) {

@@ -28,7 +28,7 @@ final class Synchroniser {
   static final long MAX_AUDIO_LAG_US = FragmentTracker.MAX_FRAGMENT_US + MAX_LIVE_AUDIO_TIMEOUT_US;
 
   /** Admits sources down to one frame per second. */
-  private static final long MAX_GAP_US = 1_500_000;
+  static final long MAX_GAP_US = 1_500_000;
 
   /** Without sound, a still picture in a screen recording cannot be told from a jump. */
   private static final long MAX_SILENT_RECORDING_GAP_US = 10_000_000;

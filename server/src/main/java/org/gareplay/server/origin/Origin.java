@@ -189,6 +189,10 @@ public final class Origin {
                 upload.createCommands(commands.drawStreamId(), time.getWallClockMs()), callback));
   }
 
+  public long getMatchTimeMs() {
+    return time.getNowMs();
+  }
+
   /** Returns whether a stop of {@code stream} has ended within the latest {@code durationMs}. */
   public boolean wasStoppedWithin(String stream, long durationMs) {
     return state

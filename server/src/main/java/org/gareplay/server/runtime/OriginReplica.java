@@ -152,6 +152,12 @@ public final class OriginReplica implements AutoCloseable {
     return callOrigin((nowUs, result) -> origin.uploadClip(nowUs, upload, result::complete));
   }
 
+  /** Blocks; returns the time on which all current replicas agree. */
+  public long getMatchTimeMs() {
+    return NodeRunner.<Long>awaitResult(
+        callOrigin((nowUs, result) -> result.complete(origin.getMatchTimeMs())));
+  }
+
   /** Blocks; see {@link Origin#wasStoppedWithin}. */
   public boolean wasStoppedWithin(String stream, long durationMs) {
     return NodeRunner.<Boolean>awaitResult(

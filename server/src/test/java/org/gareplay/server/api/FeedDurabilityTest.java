@@ -202,6 +202,8 @@ class FeedDurabilityTest {
         () -> origins.sendRequest(1, fan, "POST feeds/" + name + "/resume").statusCode() == 200);
     origins.requestJson(1, fan, "DELETE feeds/" + name, "");
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(8);
+    assertThat(origins.requestAsOperator(1, "GET streams").findPath("duration_ms").asInt())
+        .isEqualTo(16_000);
   }
 
   @Test
@@ -229,6 +231,27 @@ class FeedDurabilityTest {
       waitUntil(() -> Directories.isEmptyDirectory(copies));
     }
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldTakeTheOnlyCopyAfterTheHostHasLostItsOwn() throws Exception {
+    origins.isolatedIds.add(1);
+    waitUntil(
+        () -> origins.servers[0].getReplica().getStatus().replica().reachablePeerIds().size() == 1);
+    waitUntil(() -> sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length * 3 / 8)) == 200);
+    origins.servers[0].close();
+    for (String entry : List.of("gareplay-recordings", "gareplay-feeds")) {
+      Directories.deleteRecursively(origins.getDataDirectory(0).resolve(entry));
+    }
+    origins.isolatedIds.clear();
+    origins.startServer(0);
+    for (int id = 0; id < 3; id++) {
+      origins.waitUntilHealthy(id);
+    }
+
+    origins.requestJson(0, fan, "DELETE feeds/" + name, "");
+
+    assertThat(countSavedSegments()).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,12 @@
+# Four faults in the recovery of a feed
+
+**Found by** the independent review of the [replicated recordings](bug-lost-feed-replica-loses-video.md), with real processes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A host with an emptied disk lost 2 s, and `DELETE` got 200. | It took the first peer's answer, which had no copy. | For 10 s, it needs all reachable peers. | `FeedDurabilityTest.shouldTakeTheOnlyCopyAfterTheHostHasLostItsOwn` |
+| Video from an operator's stop was published. | Its age was the difference of two hosts' clocks. | A recording's id holds match time. | The review's script only |
+| After a stop or an outage of 90 s, the flush timeout cancelled the new recording. | The backlog ran in real time, and its wait counted against the sender. | It runs at full speed up to the present, and neither it nor a wait for the origin counts. | The review's scripts only |
+| Video repeated after a gap in the timestamps. | The first unsaved segment's timestamp was extrapolated across the gap. | `StartFilter` places the skipped pictures as the transcoder did. | `StartFilterTest` |
+
+**Cost:** A reachable peer with a failing disk delays a recovery by 10 s or more.
