@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,9 +39,6 @@ final class Decoder implements AutoCloseable {
 
   /** A recording's frames span its declared duration within this error. */
   private static final long MAX_DURATION_ERROR_US = 1_000_000;
-
-  private static final Pattern PLAYLIST_URL =
-      Pattern.compile("^https?://[^?#]*\\.(m3u8|mpd)($|[?#])");
 
   private static final int PICTURE_QUEUE_LENGTH = 4;
 
@@ -325,12 +321,9 @@ final class Decoder implements AutoCloseable {
     arguments.addAll(0, formatArguments("-loglevel repeat+level+debug"));
     // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
     arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
-    // Without a map, ffmpeg selects the largest picture. A playlist may start with its worst one.
-    arguments.addAll(
-        formatArguments(PLAYLIST_URL.matcher(input.url()).find() ? "-an -sn -dn" : "-map 0:V:0"));
     arguments.addAll(
         formatArguments(
-            "-vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
+            "-map 0:V:0 -vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
                 + " -f rawvideo -flush_packets 1 pipe:1",
             buildVideoFilters(format, log)));
     arguments.addAll(List.of("-map", input.audioStream() == null ? "1:a" : input.audioStream()));

@@ -11,9 +11,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,29 @@ class SegmentedSourceTest {
       assertThat(steps).hasSizeGreaterThan(110).allMatch(step -> step >= -2 && step <= 6);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void publishesAMasterPlaylistWithASeparateAudioGroup() throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(NumberedVideo.formatSource(4, 0).split(" +")));
+    arguments.addAll(FfmpegProcess.formatArguments("-map 1 -map 0 -master_pl_name master.m3u8"));
+    arguments.addAll(
+        List.of("-var_stream_map", "a:0,agroup:a v:0,agroup:a", directory + "/%v.m3u8"));
+    try (FfmpegProcess muxer = new FfmpegProcess("ffmpeg", arguments)) {
+      assertThat(muxer.awaitFailure()).isNull();
+    }
+
+    try (TestWebServer server =
+            new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)));
+        Pipeline pipeline =
+            new Pipeline(
+                new CameraInput(server.getUrl("master.m3u8"), null, false).resolveInput(),
+                TestVideos.SMALL_FORMAT)) {
+      Recording recording =
+          Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 2);
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
+          .isEqualTo("#.#.#.#.");
     }
   }
 
