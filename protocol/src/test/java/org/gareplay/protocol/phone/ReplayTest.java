@@ -181,6 +181,24 @@ class ReplayTest {
   }
 
   @Test
+  void shouldStartClipWithin30sEvenIfItWillStall() {
+    List<TestSegment> segments = origin.uploadSegments(3);
+    origin.publishClip("goal", segments);
+    network.runFor(SECOND_US);
+    member.receiveSegment(segments.get(0), 0);
+    member.receiveRecord(segments.get(1).record());
+    member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
+    member.towerConnected = false;
+    network.runFor(10 * SECOND_US);
+    member.requestClip("goal");
+
+    network.runFor(15 * SECOND_US);
+    assertThat(member.fetchedClipIndexes).isEmpty();
+    network.runFor(10 * SECOND_US);
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
   void shouldDeliverClipRequestedBeforePublication() {
     member.requestClip("goal");
     network.runFor(5 * SECOND_US);

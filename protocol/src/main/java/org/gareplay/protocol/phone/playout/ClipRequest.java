@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for a clip: selects a rendition per group of pictures, and delivers in order. */
 final class ClipRequest {
+  /** A clip then starts even if it will stall, because saved video is due within 30 s. */
+  private static final long MAX_START_DELAY_US = 20_000_000;
+
   private final SegmentCache cache;
   private final SegmentFetcher fetcher;
   private @Nullable ClipEntry entry;
+  private long startDueUs;
   private int deliveredCount;
   private int deliveredRendition;
 
@@ -36,6 +40,7 @@ final class ClipRequest {
         entry != null && hasStarted() && !entry.firstSegment().equals(current.firstSegment())
             ? entry
             : current;
+    startDueUs = entry == null ? nowUs + MAX_START_DELAY_US : startDueUs;
     entry = clip;
     List<SegmentId> ids = listRemaining(clip, fetcher.getReplayKbps());
     List<@Nullable SegmentState> segments = new ArrayList<>();
@@ -45,6 +50,7 @@ final class ClipRequest {
     }
     int firstIndex = deliveredCount;
     if (firstIndex == 0
+        && nowUs < startDueUs
         && !ClipStartRule.canStart(
             nowUs, segments, clip.format().segmentMs(), fetcher.isChannelFull())) {
       return ids;
