@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
@@ -156,10 +157,12 @@ class LadderTest {
     FrameBody.Feedback request =
         new FrameBody.Feedback(
             FrameBody.Feedback.HEADS_ONLY, List.of(new Deficit(9, 1)), List.of());
+    AtomicInteger requestCount = new AtomicInteger();
     network.repeatTask(
         10_000,
         () ->
-            IntStream.range(1, 3)
+            IntStream.generate(() -> 1 + requestCount.getAndIncrement() % 40)
+                .limit(2)
                 .forEach(
                     index ->
                         phone.receiveBytes(

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.link;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -56,6 +57,18 @@ class ContentionBudgetTest {
     }
 
     assertThat(budget.hasRoom()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 10", "3, 10", "3, 40", "10, 40"})
+  void shouldNotLetFloodingSendersSilenceOthers(int senderCount, int contentionPercent) {
+    ContentionBudget budget = createBudget(contentionPercent, true, true);
+    for (int step = 0; step < 300; step++) {
+      timer.setNowUs(timer.getNowUs() + 10_000);
+      IntStream.range(0, senderCount).forEach(budget::onRequestOverheard);
+
+      assertThat(step < 150 || budget.hasRoom()).as("room at step %d", step).isTrue();
+    }
   }
 
   private ContentionBudget createBudget(int contentionPercent, boolean reached, boolean connected) {
