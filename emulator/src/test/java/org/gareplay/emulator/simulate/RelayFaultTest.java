@@ -45,7 +45,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("The rate controller disregards only one or two false reports")
   void forgedFeedback_keepsTheRendition() throws IOException {
     Report report =
         runScenario(

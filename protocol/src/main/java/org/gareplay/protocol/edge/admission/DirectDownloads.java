@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge.admission;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,6 +50,12 @@ public final class DirectDownloads {
 
   public static final double DIRECT_BANDWIDTH_SHARE = 0.3;
 
+  /** Recovery also takes what stripes leave of this share of the tower. */
+  private static final double RECOVERY_BANDWIDTH_SHARE = 0.55;
+
+  /** A recovery yields its slot at this lead over a waiting one. Each change idles a slot for 1 s. */
+  private static final long MAX_LEAD_BYTES = 2_000_000;
+
   private record Request(
       long receivedAtUs, Session session, UplinkMessage.SymbolRequest message, int symbolCount) {}
 
@@ -61,6 +69,7 @@ public final class DirectDownloads {
   private final TokenBucket visitorAllowance = new TokenBucket();
   private final TokenBucket liveAllowance = new TokenBucket();
   private final TokenBucket totalAllowance = new TokenBucket();
+  private final TokenBucket recoveryAllowance = new TokenBucket();
 
   /** The phones that are asking for missed live segments, and when each last did. */
   private final Map<Integer, Long> recoveryTimesUs = new HashMap<>();
@@ -94,6 +103,18 @@ public final class DirectDownloads {
   /** Sets the unconfirmed bytes that are allowed before any download has been confirmed. */
   public void setMinWindowBytes(long minWindowBytes) {
     this.minWindowBytes = minWindowBytes;
+  }
+
+  /** Charges {@code byteCount} bytes of stripes to the bandwidth that they share with recovery. */
+  public void addStripeBytes(long nowUs, long byteCount) {
+    takeRecoveryAllowance(nowUs, byteCount, 2);
+  }
+
+  /** Takes {@code byteCount} bytes, unless {@code burstSeconds} of the bandwidth are in use. */
+  private boolean takeRecoveryAllowance(long nowUs, long byteCount, double burstSeconds) {
+    double bytesPerSecond = totalBytesPerSecond * RECOVERY_BANDWIDTH_SHARE / DIRECT_BANDWIDTH_SHARE;
+    return recoveryAllowance.tryTake(
+        nowUs, (double) byteCount, bytesPerSecond, burstSeconds * bytesPerSecond);
   }
 
   /** Returns how much more may be queued. A phone that has fallen silent holds up no other. */
@@ -144,15 +165,49 @@ public final class DirectDownloads {
     waiting.sort(Comparator.comparingInt(Request::symbolCount));
     waiting.removeIf(
         request -> nowUs - request.receivedAtUs > MAX_WAIT_US || serveRequest(nowUs, request));
-    transfers.values().removeIf(transfer -> transfer.expireRequests(nowUs));
+    // A refused phone backs off for longer than a request lives, and must keep its age.
+    transfers
+        .values()
+        .removeIf(transfer -> transfer.expireRequests(nowUs) && !isRecovering(transfer.getSession()));
+    List<SavedTransfer> yielding = listYieldingTransfers();
     downloaders.setRecoveryPending(
         !recoveryTimesUs.keySet().stream().allMatch(downloaders::isDownloading));
     transfers.values().stream()
         .filter(transfer -> !congested && transfer.getDueUs(nowUs) <= nowUs)
+        .filter(transfer -> !yielding.contains(transfer))
         .sorted(
             Comparator.comparingLong((SavedTransfer transfer) -> -transfer.countWaitPeriods(nowUs))
                 .thenComparingInt(SavedTransfer::getSymbolCount))
         .forEachOrdered(transfer -> serveTransfer(nowUs, transfer));
+  }
+
+  private boolean isRecovering(Session session) {
+    return recoveryTimesUs.containsKey(session.phoneId);
+  }
+
+  /**
+   * Returns the recoveries that pause until their slots pass to others, at most one per waiting
+   * phone. Heads serve all phones alike, so the one with the least from the tower finishes last.
+   */
+  private List<SavedTransfer> listYieldingTransfers() {
+    Map<Boolean, List<SavedTransfer>> transfersBySlot =
+        transfers.values().stream()
+            .filter(transfer -> isRecovering(transfer.getSession()) && !transfer.isSupplied())
+            .sorted(Comparator.comparingLong(SavedTransfer::getSentByteCount))
+            .collect(
+                Collectors.partitioningBy(
+                    transfer -> downloaders.holdsSlot(transfer.getSession().phoneId)));
+    List<SavedTransfer> holders = Objects.requireNonNull(transfersBySlot.get(true));
+    List<SavedTransfer> yielding = new ArrayList<>();
+    for (SavedTransfer waiter : Objects.requireNonNull(transfersBySlot.get(false))) {
+      int index = holders.size() - 1 - yielding.size();
+      if (index >= 0
+          && waiter.getSymbolCount() > 0
+          && holders.get(index).getSentByteCount() > waiter.getSentByteCount() + MAX_LEAD_BYTES) {
+        yielding.add(holders.get(index));
+      }
+    }
+    return yielding;
   }
 
   private void serveTransfer(long nowUs, SavedTransfer transfer) {
@@ -164,7 +219,8 @@ public final class DirectDownloads {
         && getFreeWindowBytes(nowUs) > 0
         && !(supplied && hasQueue(session))
         && isAdmitted(nowUs, session, supplied, mayUseReserve(nowUs, transfer))
-        && takeAllowances(nowUs, session, bytes, false, false)) {
+        && ((isRecovering(session) && takeRecoveryAllowance(nowUs, bytes, 1))
+            || takeAllowances(nowUs, session, bytes, false, false))) {
       sendSymbols(nowUs, session, counts);
       transfer.recordBurst(nowUs, counts, bytes);
       counters.increment("direct_downloads");
@@ -225,7 +281,7 @@ public final class DirectDownloads {
   private boolean isAdmitted(long nowUs, Session session, boolean supplied, boolean reserve) {
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
     double awaitedCount =
-        recoveryTimesUs.containsKey(session.phoneId)
+        isRecovering(session)
             ? 0
             : downloaders.countAwaitedSlots(recoveryTimesUs.keySet());
     boolean overdue =

@@ -58,6 +58,7 @@ final class SavedTransfer {
   private long sentAtUs = Times.NEVER_US;
   private long busyUntilUs = Times.NEVER_US;
   private long relayedSymbolCount;
+  private long sentByteCount;
 
   SavedTransfer(long nowUs, Session session, DownloaderBudget downloaders) {
     this.downloaders = downloaders;
@@ -100,6 +101,10 @@ final class SavedTransfer {
                 nowUs - Math.max(request.requestedAtUs, request.symbolCount > 0 ? sentAtUs : 0)
                     > LIFETIME_US);
     return requestsByGenerationId.isEmpty();
+  }
+
+  long getSentByteCount() {
+    return sentByteCount;
   }
 
   int getSymbolCount() {
@@ -175,6 +180,7 @@ final class SavedTransfer {
     long dueUs = Math.max(getDueUs(nowUs), nowUs - RELAY_BURST_US / 4);
     startedAtUs = isIdle(nowUs) ? nowUs : startedAtUs;
     sentAtUs = nowUs;
+    sentByteCount += byteCount;
     busyUntilUs = dueUs + (long) (8000.0 * byteCount / getKbps(nowUs));
     relayedSymbolCount = session.getRelayedSymbolCount();
   }

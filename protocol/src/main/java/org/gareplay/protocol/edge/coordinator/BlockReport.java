@@ -56,6 +56,13 @@ public record BlockReport(
     public static final int SCALE = 250;
     public static final int UNKNOWN = 0xff;
 
+    /** Returns this sample, with its deliveries and its miss only where they are credible. */
+    public Sample retainReports(boolean deliveryCredible, boolean missCredible) {
+      return deliveryCredible
+          ? new Sample(recent, mean, slower, faster, toppedUp, missed && missCredible, fetching)
+          : new Sample(0, 0, UNKNOWN, UNKNOWN, toppedUp, missed && missCredible, fetching);
+    }
+
     static Sample readFrom(WireReader reader) {
       int flags = reader.readUint8();
       return new Sample(

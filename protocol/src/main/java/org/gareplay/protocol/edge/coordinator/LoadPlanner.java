@@ -25,6 +25,9 @@ final class LoadPlanner {
   /** A phone that waits for saved video weighs this much more than one that watches live. */
   private static final double REPLAY_WEIGHT = 1.5;
 
+  /** From this share on, saved video takes the turns that live video leaves. */
+  private static final double MIN_SATURATING_SHARE = 0.2;
+
   /** Needed frames leave the rest of the airtime for a key frame's queue to drain. */
   private static final double MAX_NEEDED_SHARE = 0.9;
 
@@ -109,6 +112,9 @@ final class LoadPlanner {
     boolean toppedUp = previous.hasSpatialReuse() && margin >= MIN_TOPPED_UP_MARGIN;
     contentionPercent = Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
+    // Replays displace the optional frames, so only the tower's symbols can span windows.
+    boolean windowsSupplied =
+        replayShare >= MIN_SATURATING_SHARE && topKbps < SPARE_TOWER_SHARE * towerKbps;
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
     double replayKbps =
         (Math.min(airtimeKbps / redundancy, towerKbps) - kbps)
@@ -119,7 +125,7 @@ final class LoadPlanner {
         topKbps / Math.max(1, radioKbps),
         topKbps / Math.max(1, towerKbps),
         redundancy,
-        shared || topKbps > EFFICIENCY * towerKbps
+        (shared && !windowsSupplied) || topKbps > EFFICIENCY * towerKbps
             ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
             : redundancy,
         // Misses on a roomy channel suggest heads that hear too little of each other to recode.

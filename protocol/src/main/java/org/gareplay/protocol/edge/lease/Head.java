@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.lease;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.edge.session.Session;
@@ -128,6 +129,13 @@ public final class Head {
                         && peer.paidAtUs > sinceUs
                         && sinceUs - peer.queuedAtUs > 3 * FailoverBudget.LIMIT_US)
             > 0;
+  }
+
+  /** Returns those of one cluster's {@code heads} that have no blocked downlink. */
+  public static List<Head> listUnblocked(List<Head> heads) {
+    List<Head> unblocked = new ArrayList<>(heads);
+    unblocked.removeIf(head -> head.hasBlockedDownlink(heads, LeaseMonitor.MAX_QUEUE_DELAY_US / 2));
+    return unblocked;
   }
 
   private boolean isQueued(long lagUs) {

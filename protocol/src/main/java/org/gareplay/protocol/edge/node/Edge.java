@@ -376,11 +376,13 @@ public final class Edge implements EdgeNode {
     }
     sector.updateHeads(nowUs, tower.getCautiousMbps());
     records.setCapacity(tower.getRecordMbps() * sector.getServedShare());
+    long stripeBytes = scheduler.takeConfirmedBytes(nowUs);
+    directDownloads.addStripeBytes(nowUs, stripeBytes);
     tower.addSample(
         nowUs,
-        scheduler.takeConfirmedBytes(nowUs),
+        stripeBytes,
         downlink.takeSentBytes(),
-        sector.listHeads(),
+        sector.listMeasuringHeads(),
         sector.getServedShare());
     SignedRecord renewed = catalogue.pollRenewedEntry();
     if (renewed != null) {

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
+import org.gareplay.protocol.radio.FrameBody;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -44,6 +45,9 @@ public final class ClusterScheduler {
   /** Free turns are filled this far ahead: one tick of the edge, and the transfer of the frames. */
   private static final long HORIZON_US = 30_000;
 
+  /** Recovery is queued this far ahead, so that heads interleave it over many bursts of loss. */
+  private static final long RECOVERY_HORIZON_US = 350_000;
+
   /** Replays pause while heads report this much queue beyond a cycle. */
   private static final long MAX_REPLAY_QUEUE_US = 350_000;
 
@@ -72,6 +76,9 @@ public final class ClusterScheduler {
 
   /** Generations that arrived before this are not relayed. */
   private long startedAtUs = Times.FOREVER_US;
+
+  /** When a phone last asked the tower for past live video. */
+  private long recoveryRequestedAtUs = Times.NEVER_US;
 
   private boolean demandChanged;
   private boolean remoteGroup;
@@ -343,7 +350,8 @@ public final class ClusterScheduler {
     }
     List<HeadLink> senders = stripeLiveVideo(nowUs, window);
     sendUnpacedShares(nowUs, current, senders);
-    while (senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))
+    boolean recovering = replays.hasRecovery(nowUs);
+    while (senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, recovering ? RECOVERY_HORIZON_US : HORIZON_US))
         && !striper.hasPendingShares()) {
       boolean supplied =
           striper.isIdle(nowUs) && links.getMedian(link -> link.isLagging(nowUs) ? 1 : 0, 0) == 0;
@@ -351,6 +359,9 @@ public final class ClusterScheduler {
           supplied && !replays.isEmpty() && !isQueued(current)
               ? pollReplayShare(nowUs, current)
               : null;
+      if (share == null && senders.stream().noneMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))) {
+        return;
+      }
       share =
           share == null
               ? cutter.cutOptionalShare(nowUs, current.radio().getAggregation(), supplied)
@@ -386,16 +397,21 @@ public final class ClusterScheduler {
       return null;
     }
     Predicate<Head> holders = head -> !item.lackingIds().contains(head.session.phoneId);
-    // A few holders have too few of the turns.
+    // A few holders have too few of the turns, and a backlog of recovery needs all of them.
+    boolean backlogged = links.getMedian(link -> link.getBacklogUs(nowUs), 0) > RECOVERY_HORIZON_US / 2.0;
+    long holderCount = leases.getHeads().stream().filter(holders).count();
+    boolean recovery = catalogue.isRecovery(nowUs, item.entry().info.segment());
     boolean cached =
-        item.cached()
-            && 2 * leases.getHeads().stream().filter(holders).count() >= leases.getHeads().size();
+        item.cached() && (recovery && backlogged ? 1 : 2) * holderCount >= leases.getHeads().size();
     counters.increment(cached ? "replay_generations_cached" : "replay_generations_supplied");
     return cutter.cutReplayShare(
         nowUs,
         item.entry(),
         item.symbolCount(),
-        catalogue.isRecovery(nowUs, item.entry().info.segment()),
+        recovery,
+        backlogged
+            && current.zone().load().spare().contentionPercent() > 0
+            && nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US,
         current,
         cached ? holders : null);
   }
@@ -427,6 +443,11 @@ public final class ClusterScheduler {
 
   /** Notes a direct request. One for live video that the heads sent whole shows poor coverage. */
   public void onSymbolRequest(long nowUs, Session session, SegmentId segment) {
+    if (catalogue.isLive(nowUs, segment)) {
+      ledger.addLiveRequest(nowUs, session.phoneId);
+    } else if (catalogue.isRecovery(nowUs, segment)) {
+      recoveryRequestedAtUs = nowUs;
+    }
     if (segment.streamId() == session.getStatus().streamId()
         && catalogue.isLive(nowUs, segment)
         && sector.getChoices().getChoice(block, segment).whole()) {

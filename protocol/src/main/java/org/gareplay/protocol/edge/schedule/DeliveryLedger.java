@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +25,31 @@ final class DeliveryLedger {
   /** With fewer frames, rounding and single bursts of loss dominate a share. */
   private static final int MIN_FRAME_COUNT = 60;
 
+  /** A report of a miss follows the request for that segment within this time. */
+  private static final long MISS_REPORT_LAG_US = 6_000_000;
+
+  /** A claim that a slower rate raises the delivery by this factor is checked after the change. */
+  private static final double MIN_CHECKED_GAIN = 1.3;
+
+  /** The claim was false if less than this share of the gain appears. */
+  private static final double MIN_REALISED_SHARE = 0.25;
+
+  /** After a false claim, the phone's delivery is disregarded for this long. */
+  private static final long DISTRUST_US = 30_000_000;
+
+  /** Implausible reports of more than this share of the phones have a common cause, and count. */
+  private static final double MAX_FORGED_SHARE = 0.25;
+
   private static final class Listener {
     UplinkMessage.@Nullable DeliveryReport report;
     long toppedUpAtUs = Times.NEVER_US;
+    long requestedAtUs = Times.NEVER_US;
+    long distrustedUntilUs = Times.NEVER_US;
+
+    /** Its newest probed sample under this plan, and that under the previous, faster plan. */
+    BlockReport.@Nullable Sample sample;
+
+    BlockReport.@Nullable Sample claim;
     double slowerCount;
     double fasterCount;
 
@@ -41,17 +64,23 @@ final class DeliveryLedger {
   private long measuredFromUs = Times.NEVER_US;
   private long probedFromUs = Times.NEVER_US;
   private int probeInterval;
+  private int rateMbps;
 
   void setSchedule(long nowUs, ZoneSchedule zone) {
     if (zone.measuredFromUs() != measuredFromUs) {
       measuredFromUs = zone.measuredFromUs();
       probedFromUs = measuredFromUs;
       transmissionsByEpoch.clear();
-      listenersByPhoneId.values().forEach(listener -> scaleProbeCounts(listener, 0));
+      for (Listener listener : listenersByPhoneId.values()) {
+        scaleProbeCounts(listener, 0);
+        listener.claim = zone.plan().rate().getMbps() < rateMbps ? listener.sample : null;
+        listener.sample = null;
+      }
     } else if (zone.probeInterval() != probeInterval) {
       probedFromUs = nowUs;
     }
     probeInterval = zone.probeInterval();
+    rateMbps = zone.plan().rate().getMbps();
   }
 
   void addTransmissions(long nowUs, int epoch, int frameCount, double roundShare) {
@@ -84,6 +113,11 @@ final class DeliveryLedger {
 
   void addTopUp(long nowUs, int phoneId) {
     listenersByPhoneId.computeIfAbsent(phoneId, unused -> new Listener()).toppedUpAtUs = nowUs;
+  }
+
+  /** Notes a request for live symbols, which makes the phone's next reports of misses credible. */
+  void addLiveRequest(long nowUs, int phoneId) {
+    listenersByPhoneId.computeIfAbsent(phoneId, unused -> new Listener()).requestedAtUs = nowUs;
   }
 
   /** Forgets phones that have missed two reports, and the epochs that no report can cover. */
@@ -124,13 +158,43 @@ final class DeliveryLedger {
 
   /** Returns one sample per phone. That of a phone with too little to go by shows no delivery. */
   List<BlockReport.Sample> listSamples(long nowUs, Map<Integer, Double> sentCounts) {
-    List<BlockReport.Sample> samples = new ArrayList<>();
+    Map<Listener, BlockReport.Sample> reported = new LinkedHashMap<>();
+    int missedCount = 0;
+    int distrustedCount = 0;
     for (Listener listener : listenersByPhoneId.values()) {
       if (listener.report != null) {
-        samples.add(createSample(nowUs, listener, listener.report, sentCounts));
+        BlockReport.Sample sample = createSample(nowUs, listener, listener.report, sentCounts);
+        checkClaim(nowUs, listener, sample);
+        reported.put(listener, sample);
+        missedCount += sample.missed() ? 1 : 0;
+        distrustedCount += nowUs < listener.distrustedUntilUs ? 1 : 0;
       }
     }
+    boolean missesCommon = missedCount > MAX_FORGED_SHARE * reported.size();
+    boolean distrustCommon = distrustedCount > MAX_FORGED_SHARE * reported.size();
+    List<BlockReport.Sample> samples = new ArrayList<>();
+    reported.forEach(
+        (listener, sample) ->
+            samples.add(
+                sample.retainReports(
+                    distrustCommon || nowUs >= listener.distrustedUntilUs,
+                    missesCommon || nowUs - listener.requestedAtUs < MISS_REPORT_LAG_US)));
     return samples;
+  }
+
+  /** Distrusts a phone whose probes predicted a gain that the slower rate has not brought it. */
+  private static void checkClaim(long nowUs, Listener listener, BlockReport.Sample sample) {
+    if (sample.slower() == BlockReport.Sample.UNKNOWN) {
+      return;
+    }
+    BlockReport.Sample claim = listener.claim;
+    if (claim != null
+        && claim.slower() > MIN_CHECKED_GAIN * claim.mean()
+        && sample.mean() - claim.mean() < MIN_REALISED_SHARE * (claim.slower() - claim.mean())) {
+      listener.distrustedUntilUs = nowUs + DISTRUST_US;
+    }
+    listener.claim = null;
+    listener.sample = sample;
   }
 
   private static BlockReport.Sample createSample(

@@ -101,6 +101,11 @@ final class ReplayQueue {
     return requests.isEmpty();
   }
 
+  /** Returns whether any request is for past live video. */
+  boolean hasRecovery(long nowUs) {
+    return requests.keySet().stream().anyMatch(id -> catalogue.isRecovery(nowUs, id));
+  }
+
   void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
     Part part = removeReleasedGenerations(nowUs, message.part());
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(part.segment())) {

@@ -299,6 +299,7 @@ final class ShareCutter {
    *
    * @param deficit the symbols that its requesters lack
    * @param recovery whether it has no play time, so that a second round costs nothing
+   * @param toppedUp whether airtime is short, and the tower completes what phones then lack
    * @param holders the heads that have it cached and send it without supply; null if none has
    */
   Share cutReplayShare(
@@ -306,6 +307,7 @@ final class ShareCutter {
       ContentCatalogue.Entry entry,
       int deficit,
       boolean recovery,
+      boolean toppedUp,
       ClusterPart part,
       @Nullable Predicate<Head> holders) {
     int symbolCount = entry.info.getSymbolCount();
@@ -321,11 +323,12 @@ final class ShareCutter {
         holders == null && whole ? listSourceSymbols(entry, part) : new ArrayList<>();
     // Live video is also protected against bursts, which a later request makes up for here.
     Delivery delivery = part.zone().delivery();
+    double firstPassShare =
+        toppedUp ? REPLAY_REDUNDANCY_FACTOR * delivery.medianShare() : delivery.quartileShare();
     double redundancy =
         Math.min(
             load.redundancy(),
-            REPLAY_REDUNDANCY_FACTOR
-                / (recovery && whole ? delivery.quartileShare() : delivery.weakShare()));
+            REPLAY_REDUNDANCY_FACTOR / (recovery && whole ? firstPassShare : delivery.weakShare()));
     int frameCount =
         Math.max(symbols.size(), roundCount(redundancy * neededCount * part.getSlotShare()));
     while (holders == null && symbols.size() < Math.min(frameCount, symbolCount)) {

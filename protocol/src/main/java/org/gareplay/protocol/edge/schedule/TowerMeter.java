@@ -34,6 +34,7 @@ public final class TowerMeter {
   private double cautiousMbps = Double.POSITIVE_INFINITY;
   private double mbps = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
+  private long queuedAtUs;
 
   /** When the heads began to lag by half of the limit, and what they have confirmed since. */
   private long laggingSinceUs;
@@ -88,10 +89,11 @@ public final class TowerMeter {
     // A queue shows that the tower carries less than it is sent, before any stripe is confirmed.
     double boundMbps = Math.max(MIN_MBPS, sentMbps / servedShare);
     boolean queued = Head.areMostQueued(heads, CONGESTED_LAG_US / 2);
+    queuedAtUs = queued ? nowUs : queuedAtUs;
     cautiousMbps =
         queued
             ? Math.min(cautiousMbps, boundMbps)
-            : cautiousMbps * StrictMath.pow(2, Math.min(1, 2 * elapsedUs / DOUBLING_US));
+            : cautiousMbps * StrictMath.pow(2, Math.min(1, 2 * getGrowthUs(nowUs, elapsedUs) / DOUBLING_US));
     mbps = Head.areMostQueued(heads, CONGESTED_LAG_US) ? Math.min(mbps, boundMbps) : mbps;
     congested = Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US);
     confirmingSinceUs = confirmedBytes == 0 ? nowUs : confirmingSinceUs;
@@ -99,7 +101,7 @@ public final class TowerMeter {
     if (!Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US / 2)) {
       laggingSinceUs = nowUs;
       confirmedBytes = 0;
-      mbps *= StrictMath.pow(2, Math.min(1, elapsedUs / DOUBLING_US));
+      mbps *= StrictMath.pow(2, Math.min(1, getGrowthUs(nowUs, elapsedUs) / DOUBLING_US));
     } else if (congested && queued && nowUs - confirmingSinceUs > CONGESTED_LAG_US / 2) {
       // Stalled heads lag without a queue, and the others then confirm only their own demand.
       mbps =
@@ -108,5 +110,11 @@ public final class TowerMeter {
               (double) Byte.SIZE * confirmedBytes / (nowUs - laggingSinceUs) / servedShare);
     }
     updatedAtUs = nowUs;
+  }
+
+  /** Weights {@code elapsedUs} by the time since the last queue, as the cubic growth of RFC 9438. */
+  private double getGrowthUs(long nowUs, long elapsedUs) {
+    double periodCount = (nowUs - queuedAtUs) / DOUBLING_US;
+    return elapsedUs * (1 + 3 * periodCount * periodCount);
   }
 }

@@ -128,6 +128,11 @@ public final class DirectRequests {
     }
   }
 
+  /** Returns whether the phone reaches an edge, and may use mobile data. */
+  boolean isAvailable() {
+    return edge.isConnected() && duty.hasMobileData();
+  }
+
   /** Asks for one generation now, unless the previous request for it may still be answered. */
   public void needGeneration(GenerationState generation) {
     int symbolCount = generation.getDeficit();

@@ -212,6 +212,12 @@ public final class FeedbackSender {
       // Lower renditions have short generations, which the windows of the next ones repair.
       silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
     }
+    if (covered
+        && generation.getUrgency(nowUs) != Urgency.REPLAY
+        && heads.isSaturatedByReplays(ladder.getMaxWaitUs())) {
+      // Repair would displace saved video, and the next windows make most of it unnecessary.
+      silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+    }
     if (silentAtUs > nowUs) {
       return silentAtUs;
     }

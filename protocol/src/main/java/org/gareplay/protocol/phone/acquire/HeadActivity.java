@@ -99,6 +99,11 @@ public final class HeadActivity {
     return timer.getNowUs() - sentAtUs[getIndex(Urgency.REPLAY)] < HEAD_TIMEOUT_US;
   }
 
+  /** Returns whether heads are sending saved video, and none was idle within {@code periodUs}. */
+  boolean isSaturatedByReplays(long periodUs) {
+    return isReplaying() && !isIdleAfter(timer.getNowUs() - periodUs);
+  }
+
   /** Returns whether a head has said after {@code timeUs} that it has nothing to send. */
   boolean isIdleAfter(long timeUs) {
     return idleAtUs > timeUs;

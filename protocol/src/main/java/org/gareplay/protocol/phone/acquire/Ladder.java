@@ -137,13 +137,18 @@ public final class Ladder {
    */
   boolean needsMembers(Need need) {
     return !heads.isCovering()
-        || (need.stallCount >= ESCALATION_STALL_COUNT
-            && budget.getSpareShare() >= MIN_MEMBER_SHARE);
+        || (need.stallCount >= ESCALATION_STALL_COUNT && isChannelRoomy());
   }
 
   /** Returns whether video that no neighbour has requested would leave the heads' turns intact. */
   public boolean allowsMemberBroadcast() {
     return !heads.isReaching() || budget.getSpareShare() >= MIN_MEMBER_SHARE;
+  }
+
+  /** The granted share counts only live video, and heads may fill all of it with replays. */
+  private boolean isChannelRoomy() {
+    return budget.getSpareShare() >= MIN_MEMBER_SHARE
+        && !heads.isSaturatedByReplays(getMaxWaitUs());
   }
 
   /**

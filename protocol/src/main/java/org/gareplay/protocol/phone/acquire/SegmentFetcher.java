@@ -38,6 +38,9 @@ public final class SegmentFetcher {
   /** Recovery aims to finish in this time, which leaves a margin to the promised 30 s. */
   private static final long RECOVERY_TARGET_US = 25_000_000;
 
+  /** Bounds the incomplete generations that wait in memory for a downloader slot. */
+  private static final int MAX_DEFERRED_BYTES = 6_000_000;
+
   private static final int MAX_OVERHEARD_COUNT = 4 * FrameBody.ReplayRequest.MAX_PART_COUNT;
 
   private record OverheardRequest(Part part, long heardAtUs) {}
@@ -57,6 +60,15 @@ public final class SegmentFetcher {
   private final Deque<FrameBody.ReplayRequest> copies = new ArrayDeque<>();
   private List<SegmentId> segments = Collections.emptyList();
   private List<SegmentId> towerSegments = Collections.emptyList();
+  private List<SegmentId> deferredSegments = new ArrayList<>();
+  private int deferredBytes;
+
+  /** Whether recovery is behind its schedule although heads use all their airtime. */
+  private boolean radioLimited;
+
+  /** Whether the tower, and not feedback, completes the missed segments that heads are sending. */
+  private boolean deferring;
+
   private long copyDueUs = Times.FOREVER_US;
 
   /** Advances by the duration of each completed segment, but never beyond the present. */
@@ -103,7 +115,29 @@ public final class SegmentFetcher {
    * Returns whether {@code segment} comes from the tower. Radio repair would serve only this phone.
    */
   public boolean isTowerOnly(SegmentId segment) {
-    return towerSegments.contains(segment);
+    return deferring || towerSegments.contains(segment);
+  }
+
+  /**
+   * Leaves the rest of a missed segment to the tower until the next {@link #fetchSegments}, if heads
+   * have sent most of it and their airtime is better spent on the following ones.
+   *
+   * @return whether it has done so
+   */
+  public boolean deferRepair(SegmentId id) {
+    SegmentState segment = cache.findSegment(id);
+    if (!radioLimited
+        || deferredBytes > MAX_DEFERRED_BYTES
+        || segment == null
+        || segment.getManifest() == null
+        || !segment.isMostlyHeld()
+        || isOnAir(segment)) {
+      return false;
+    }
+    for (GenerationState generation : segment.generations) {
+      deferredBytes += generation.complete ? 0 : generation.info.length();
+    }
+    return deferredSegments.add(id);
   }
 
   /** Returns whether this phone or a neighbour asks for {@code id}, or heads are sending it. */
@@ -178,13 +212,25 @@ public final class SegmentFetcher {
     List<SegmentState> known = activateSegments(segments);
     askHeads(known);
     long elapsedUs = timer.getNowUs() - startedAtUs;
-    boolean slow = isChannelFull() || late;
-    towerSegments = Collections.emptyList();
+    boolean slow =
+        isChannelFull()
+            || late
+            || (!forClip && elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US);
+    radioLimited =
+        slow
+            && !forClip
+            && !tail.isEmpty()
+            && direct.isAvailable()
+            && heads.isSaturatedByReplays(ladder.getMaxWaitUs());
+    deferring = radioLimited && deferredBytes <= MAX_DEFERRED_BYTES;
+    towerSegments = deferredSegments;
+    deferredSegments = new ArrayList<>();
+    deferredBytes = 0;
     if (!forClip && !tail.isEmpty()) {
       // Within the window, the tower would only duplicate what heads have already queued.
-      if (slow || elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US) {
-        towerSegments = tail;
-        direct.needSavedSegments(activateSegments(tail).iterator());
+      if (slow) {
+        towerSegments.addAll(tail);
+        direct.needSavedSegments(activateSegments(towerSegments).iterator());
       }
     } else if (slow || (forClip && elapsedUs > ladder.getMaxWaitUs() / 2)) {
       // Heads get one step to begin a clip; then the edge fills what they pass over or keep

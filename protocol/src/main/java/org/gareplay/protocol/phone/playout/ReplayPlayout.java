@@ -201,6 +201,10 @@ public final class ReplayPlayout {
           request.removeNumber(number);
         } else if (records.mayBePublished(id)) {
           retainedMs += stream.format().segmentMs();
+          if (fetchedMs < FETCH_WINDOW_MS && fetcher.deferRepair(id)) {
+            neededSegments.add(id);
+            continue;
+          }
           if (fetchedMs >= FETCH_WINDOW_MS) {
             tail.add(0, id);
             if (tail.size() * stream.format().segmentMs() > FETCH_WINDOW_MS / 2) {

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.phone.relay;
 
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.GenerationInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,6 +46,15 @@ final class SendQueue {
   private static final double MAX_MEMBER_COPY_COUNT = 1.5;
 
   private static final int MAX_ENTRY_COUNT = 128;
+
+  /** Live video is spread over less than the interval between a camera's chunks. */
+  private static final long MAX_SPREAD_US = 150_000;
+
+  /**
+   * Recovered generations alternate until they have this many symbols together. A burst of loss would
+   * otherwise take most of a short one, and its repair would serve only one phone.
+   */
+  private static final int INTERLEAVED_SYMBOL_COUNT = 4 * GenerationInfo.MAX_SYMBOL_COUNT;
 
   /** A head recodes an incomplete generation while it holds this many symbols per recoded one. */
   private static final double HELD_PER_RECODED_COUNT = 3;
@@ -207,21 +218,35 @@ final class SendQueue {
   private @Nullable SendEntry selectEntry() {
     SendEntry best = null;
     SendEntry bestRepair = null;
+    SendEntry bestReplay = null;
     SegmentState replaySegment = null;
+    int replaySymbolCount = 0;
     for (SendEntry entry : entries) {
       boolean replay = !entry.isLiveQuota() && entry.quota > 0;
       boolean due =
           replay
-              ? replaySegment == null || replaySegment == entry.generation.segment
+              ? replaySegment == entry.generation.segment
+                  || replaySegment == null
+                  || (replaySymbolCount < INTERLEAVED_SYMBOL_COUNT && !isUpload(entry))
               : entry.quota > 0 || isRepairing(entry);
       if (due && timer.pollDeadline(getHoldEndUs(entry))) {
-        replaySegment = replay ? entry.generation.segment : replaySegment;
+        replaySegment = replay && replaySegment == null ? entry.generation.segment : replaySegment;
+        replaySymbolCount += replay ? entry.generation.symbolCount : 0;
         if (entry.quota > 0) {
           best = best == null || entry.precedes(best) ? entry : best;
+          bestReplay =
+              replay && (bestReplay == null || entry.precedes(bestReplay)) ? entry : bestReplay;
         } else {
           bestRepair = bestRepair == null || precedesRepair(entry, bestRepair) ? entry : bestRepair;
         }
       }
+    }
+    if (best != null
+        && bestReplay != null
+        && frameSequence % 2 == 1
+        && canSpread(best)
+        && !isUpload(bestReplay)) {
+      return bestRepair != null && frameSequence % 4 == 1 ? bestRepair : bestReplay;
     }
     // Repair and replays alternate, so that forged feedback cannot stop a replay.
     return best == null
@@ -230,6 +255,18 @@ final class SendQueue {
                     || (!best.isLiveQuota() && frameSequence % 2 == 0)))
         ? bestRepair
         : best;
+  }
+
+  /** Recovery may take every other frame of new live video, which then meets more bursts of loss. */
+  private boolean canSpread(SendEntry entry) {
+    return entry.priority == SendEntry.Priority.DEPENDENT
+        && timer.getNowUs() - entry.queuedAtUs < MAX_SPREAD_US;
+  }
+
+  /** An upload has no deadline. Its viewers wait for its first segment, so it goes in order. */
+  private static boolean isUpload(SendEntry entry) {
+    Manifest manifest = entry.generation.segment.getManifest();
+    return manifest != null && manifest.deadlineMs() == 0;
   }
 
   /** Live repair goes by deadline: on a full channel, equal shares would complete no segment. */

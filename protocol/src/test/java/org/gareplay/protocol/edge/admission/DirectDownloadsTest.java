@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.admission;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
@@ -143,6 +144,49 @@ class DirectDownloadsTest {
     TestHeads.confirmMessages(nowUs + SECOND_US, session, nowUs + SECOND_US - TICK_US);
     downloads.serveRequests(nowUs + SECOND_US, false);
     assertThat(getDownloadedBytes()).isGreaterThan(unconfirmedBytes);
+  }
+
+  @Test
+  void shouldPassOnlySlotBetweenLongRecoveries() {
+    List<Long> byteCounts = recoverForTenSeconds(2, 1.5 / DownloaderBudget.getOptionalLimit(1), 0);
+
+    assertThat(byteCounts).allMatch(byteCount -> byteCount > 1_000_000);
+  }
+
+  /** Direct downloads have 3 Mbit/s of a sector of 10, and three downlinks carry 12. */
+  @ParameterizedTest
+  @CsvSource({"0, 7.5, 10", "6, 2.5, 4.5"})
+  void shouldGiveRecoveryTheBandwidthThatStripesLeave(
+      double stripeMbps, double minMbps, double maxMbps) {
+    downloads.setBudget(1, 3);
+
+    List<Long> byteCounts = recoverForTenSeconds(3, 10, stripeMbps);
+
+    assertThat(8e-7 * byteCounts.stream().mapToLong(Long::longValue).sum())
+        .isBetween(minMbps, maxMbps);
+  }
+
+  /** Returns the bytes that each phone gets if it keeps asking for missed live segments. */
+  private List<Long> recoverForTenSeconds(int phoneCount, double slotCount, double stripeMbps) {
+    List<TestSegment> missed = Stream.generate(() -> storeSegment(LIVE_ID, 200_000)).limit(5).toList();
+    List<Session> sessions = IntStream.range(0, phoneCount).mapToObj(TestHeads::createSession).toList();
+    downloaders.setLimits(slotCount, slotCount);
+    long startUs = nowUs + 10 * SECOND_US;
+    for (long timeUs = startUs; timeUs < startUs + 10 * SECOND_US; timeUs += TICK_US) {
+      for (Session session : sessions) {
+        session.onStatus(timeUs, session.getStatus());
+        TestHeads.confirmMessages(timeUs, session, timeUs - TICK_US);
+        downloaders.recordContact(timeUs, session.phoneId, timeUs - TICK_US);
+        for (TestSegment segment : missed) {
+          downloads.addRequest(timeUs, session, createRequest(segment, 1, 0xffff));
+        }
+      }
+      downloaders.expireDownloaders(timeUs);
+      downloads.addStripeBytes(timeUs, (long) (stripeMbps * TICK_US / Byte.SIZE));
+      downloads.serveRequests(timeUs, false);
+    }
+    network.runFor(TestNetwork.TOWER_DELAY_US);
+    return phones.stream().limit(phoneCount).map(TestPhone::getTowerVideoBytes).toList();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge.schedule;
 
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.radio.Rate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -21,9 +23,11 @@ class DeliveryLedgerTest {
   private static final long EPOCH_US = UplinkMessage.DeliveryReport.EPOCH_US;
   private static final long NOW_US = EPOCH_COUNT * EPOCH_US;
   private static final int PROBE_INTERVAL = 10;
+  private static final int PHONE_COUNT = 20;
 
   private final DeliveryLedger ledger = new DeliveryLedger();
   private List<Integer> probeCounts = List.of(0, 0, 0);
+  private Rate rate = Rate.MBPS_18;
 
   @BeforeEach
   void setFirstPlan() {
@@ -93,6 +97,47 @@ class DeliveryLedgerTest {
     assertThat(measureSample(epoch -> 40).toppedUp()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false, 0", "3, true, 3", "6, false, 6"})
+  void shouldCountMissesOfMinorityOnlyAfterRequests(
+      int missingCount, boolean requested, int expectedCount) {
+    addTransmissions(epoch -> 10);
+    for (int phoneId = 0; phoneId < PHONE_COUNT; phoneId++) {
+      addReport(phoneId, epoch -> 80, phoneId < missingCount);
+      if (requested) {
+        ledger.addLiveRequest(NOW_US - 2 * SECOND_US, phoneId);
+      }
+    }
+
+    assertThat(listSamples().stream().filter(BlockReport.Sample::missed)).hasSize(expectedCount);
+  }
+
+  /** Some phones receive 40 %, and claim that 80 % of the slower probes arrive. */
+  @ParameterizedTest
+  @CsvSource({"3, 42, 0", "3, 70, 70", "6, 42, 42"})
+  void shouldDisregardMinorityWhoseClaimedGainDoesNotAppear(
+      int claimantCount, int laterPercent, int expectedPercent) {
+    probeCounts = List.of(200, 100 * (PROBE_INTERVAL - 2), 0);
+    addTransmissions(epoch -> 10);
+    addReports(claimantCount, 40);
+    listSamples();
+
+    rate = Rate.MBPS_12;
+    setPlan(1);
+    addTransmissions(epoch -> 10);
+    addReports(claimantCount, laterPercent);
+
+    assertThat(listSamples().get(0).mean()).isEqualTo(scalePercent(expectedPercent));
+  }
+
+  /** The first {@code weakCount} phones receive {@code weakPercent}, and the others 90 %. */
+  private void addReports(int weakCount, int weakPercent) {
+    for (int phoneId = 0; phoneId < PHONE_COUNT; phoneId++) {
+      int frameCount = phoneId < weakCount ? weakPercent : 90;
+      addReport(phoneId, epoch -> frameCount, false);
+    }
+  }
+
   private void setPlan(long measuredFromUs) {
     SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(1, 1, 0));
     venue.runFor(SECOND_US);
@@ -100,7 +145,7 @@ class DeliveryLedgerTest {
     ledger.setSchedule(
         measuredFromUs,
         new ZoneSchedule(
-            zone.plan(),
+            new AirtimePlan(1, rate, zone.plan().reuseDistanceM()),
             measuredFromUs,
             PROBE_INTERVAL,
             zone.blocks(),
@@ -117,16 +162,24 @@ class DeliveryLedgerTest {
   }
 
   private BlockReport.Sample measureSample(IntUnaryOperator frameCount) {
+    addReport(1, frameCount, false);
+    return listSamples().get(0);
+  }
+
+  private void addReport(int phoneId, IntUnaryOperator frameCount, boolean missed) {
     ledger.addReport(
         NOW_US,
-        1,
+        phoneId,
         new UplinkMessage.DeliveryReport(
             EPOCH_COUNT - 1,
             IntStream.range(0, EPOCH_COUNT).map(frameCount).boxed().toList(),
             probeCounts,
-            false,
+            missed,
             false));
-    return ledger.listSamples(NOW_US, DeliveryLedger.estimateSentCounts(List.of(ledger))).get(0);
+  }
+
+  private List<BlockReport.Sample> listSamples() {
+    return ledger.listSamples(NOW_US, DeliveryLedger.estimateSentCounts(List.of(ledger)));
   }
 
   private static int scalePercent(int percent) {

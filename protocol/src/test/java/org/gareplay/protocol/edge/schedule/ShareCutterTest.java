@@ -222,7 +222,7 @@ class ShareCutterTest {
 
     int deficit = Math.min(maxDeficit, info.getSymbolCount());
     double frameCount =
-        Stream.generate(() -> cutter.cutReplayShare(0, entry, deficit, recovery, part, null))
+        Stream.generate(() -> cutter.cutReplayShare(0, entry, deficit, recovery, false, part, null))
             .limit(100)
             .mapToInt(share -> share.symbols().size() + share.recodedCount())
             .average()

@@ -102,6 +102,15 @@ class TowerMeterTest {
   }
 
   @Test
+  void shouldReturnFromStarvationWithinTenSeconds() {
+    runFor(3 * SECOND_US, HEAD_COUNT, 2);
+
+    runFor(10 * SECOND_US, 0, 2);
+
+    assertThat(meter.getMbps(DECLARED_MBPS)).isEqualTo(DECLARED_MBPS);
+  }
+
+  @Test
   void shouldNotMeasureStallAsCapacity() {
     runFor(3 * SECOND_US, HEAD_COUNT, 0);
 

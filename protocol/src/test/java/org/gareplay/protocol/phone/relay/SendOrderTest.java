@@ -42,6 +42,21 @@ class SendOrderTest {
   }
 
   @Test
+  void shouldInterleaveShortRecoveredSegments() {
+    List<TestSegment> segments = network.streamSegments(2);
+    network.runFor(3 * SECOND_US);
+    head.clearTraffic();
+    for (TestSegment segment : segments) {
+      long id = segment.getGeneration(1).id();
+      head.receiveTowerMessage(
+          0, new DownlinkMessage.Stripe(id, network.getNowUs(), false, 50, List.of()).toBytes());
+    }
+
+    assertThat(sendFrames().subList(0, 20))
+        .containsOnly(segments.get(0).getGeneration(1).id(), segments.get(1).getGeneration(1).id());
+  }
+
+  @Test
   void shouldSendKeyLayersThenDependentLayersThenReplaysThenOptionalFrames() {
     TestSegment first = network.origin.captureSegment();
     TestSegment second = network.origin.captureSegment();
