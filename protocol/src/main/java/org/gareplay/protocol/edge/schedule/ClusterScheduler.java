@@ -335,7 +335,8 @@ public final class ClusterScheduler {
               generation.entry(),
               current,
               catalogue.getDirectory().playoutDelayMs(),
-              (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)));
+              (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
+                  - (replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0)));
       remoteSupply.supplyGeneration(nowUs, generation.entry());
     }
   }
@@ -351,7 +352,7 @@ public final class ClusterScheduler {
     List<HeadLink> senders = stripeLiveVideo(nowUs, window);
     sendUnpacedShares(nowUs, current, senders);
     boolean recovering = replays.hasRecovery(nowUs);
-    while (senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, recovering ? RECOVERY_HORIZON_US : HORIZON_US))
+    while (senders.stream().anyMatch(link -> hasRoom(nowUs, link, recovering))
         && !striper.hasPendingShares()) {
       boolean supplied =
           striper.isIdle(nowUs) && links.getMedian(link -> link.isLagging(nowUs) ? 1 : 0, 0) == 0;
@@ -372,6 +373,13 @@ public final class ClusterScheduler {
       striper.addShare(share);
       striper.sendShares(nowUs, current, sector.getAllowanceKbps(current), senders);
     }
+  }
+
+  /** Recovery may queue at a head, where live video overtakes it, but not in the head's downlink. */
+  private static boolean hasRoom(long nowUs, HeadLink link, boolean recovering) {
+    return link.hasFreeTurn(
+        nowUs,
+        recovering && link.hasFreeDownlink(nowUs, HORIZON_US) ? RECOVERY_HORIZON_US : HORIZON_US);
   }
 
   private boolean hasWork(ClusterPart current) {

@@ -169,6 +169,11 @@ final class HeadLink {
     return getStartUs(nowUs, turns.get(0).lengthUs() / 2, 0) < nowUs + getJitterUs() + horizonUs;
   }
 
+  /** Returns whether its downlink will have carried all bookings within {@code horizonUs}. */
+  boolean hasFreeDownlink(long nowUs, long horizonUs) {
+    return downlinkFreeAtUs < nowUs + horizonUs;
+  }
+
   /** Returns whether the head needs symbols to show that it still delivers, as in a quiet scene. */
   boolean isIdle(long nowUs) {
     return nowUs - turnsFreeAtUs > FailoverBudget.LIMIT_US;

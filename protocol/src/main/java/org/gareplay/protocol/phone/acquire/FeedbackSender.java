@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.acquire;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +141,11 @@ public final class FeedbackSender {
     }
     // Reports that are still in their backoff share the frame.
     List<Deficit> deficits = new ArrayList<>();
-    for (GenerationState generation : cache.getActiveGenerations()) {
+    List<GenerationState> candidates = new ArrayList<>(cache.getActiveGenerations());
+    // A backlog of saved video would otherwise fill every frame.
+    candidates.sort(
+        Comparator.comparing(other -> other.getUrgency(timer.getNowUs()) == Urgency.REPLAY));
+    for (GenerationState generation : candidates) {
       if (due != null
           && generation.getDeficit() > 0
           && generation.need.radioDueUs != Times.FOREVER_US
@@ -216,7 +221,7 @@ public final class FeedbackSender {
         && generation.getUrgency(nowUs) != Urgency.REPLAY
         && heads.isSaturatedByReplays(ladder.getMaxWaitUs())) {
       // Repair would displace saved video, and the next windows make most of it unnecessary.
-      silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+      silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + 3 * ladder.getMaxWaitUs() / 2);
     }
     if (silentAtUs > nowUs) {
       return silentAtUs;

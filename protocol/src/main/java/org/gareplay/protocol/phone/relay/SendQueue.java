@@ -269,12 +269,15 @@ final class SendQueue {
     return manifest != null && manifest.deadlineMs() == 0;
   }
 
-  /** Live repair goes by deadline: on a full channel, equal shares would complete no segment. */
+  /** Live repair goes first, and by deadline: equal shares would complete no segment. */
   private boolean precedesRepair(SendEntry entry, SendEntry older) {
     long deadlineUs = entry.generation.segment.getLiveUntilUs();
     long olderDeadlineUs = older.generation.segment.getLiveUntilUs();
-    return (deadlineUs != olderDeadlineUs
-            && Math.min(deadlineUs, olderDeadlineUs) >= timer.getNowUs())
+    boolean live = deadlineUs >= timer.getNowUs();
+    if (live != (olderDeadlineUs >= timer.getNowUs())) {
+      return live;
+    }
+    return live && deadlineUs != olderDeadlineUs
         ? deadlineUs < olderDeadlineUs
         : entry.precedes(older);
   }

@@ -106,6 +106,20 @@ class SendOrderTest {
         .isLessThan(sent.indexOf(later.getGeneration(1).id()));
   }
 
+  @Test
+  void shouldFinishLiveRepairBeforeSavedRepair() {
+    TestSegment saved = network.origin.uploadSegments(1).get(0);
+    TestSegment live = network.origin.captureSegment();
+    requestRepair(saved);
+    requestRepair(live);
+
+    List<Long> sent = sendFrames();
+
+    assertThat(sent.lastIndexOf(live.getGeneration(1).id()))
+        .isPositive()
+        .isLessThan(sent.indexOf(saved.getGeneration(1).id()));
+  }
+
   private long addQuota(TestSegment segment, int generationIndex, int quota) {
     return addStripe(segment, generationIndex, false, quota);
   }
