@@ -88,6 +88,18 @@ class MemberRelayTest {
   }
 
   @Test
+  void shouldIgnoreSenderThatKeepsClaimingImpossibleDeficits() {
+    member.receiveSegment(segment, 0);
+    for (int count = 0; count < 5; count++) {
+      member.receiveFromMember(segment.createFeedback(FrameBody.Feedback.HEADS_ONLY, 200));
+    }
+
+    assertThat(requestSymbols(member.id, 10)).isEmpty();
+    network.runFor(5 * SECOND_US);
+    assertThat(requestSymbols(member.id, 10)).isNotEmpty();
+  }
+
+  @Test
   void shouldNotRelayUnverifiedGeneration() {
     member.receiveSegment(segment, 1);
 

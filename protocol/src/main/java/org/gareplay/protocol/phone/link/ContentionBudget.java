@@ -1,8 +1,5 @@
 package org.gareplay.protocol.phone.link;
 
-import org.gareplay.protocol.time.Times;
-import java.util.HashMap;
-import java.util.Map;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.SpareAirtime;
 
@@ -25,17 +22,11 @@ public final class ContentionBudget {
   /** The requests that may follow each other without a pause: two for each head of a block. */
   private static final double BURST_COUNT = 10;
 
-  /** A sender's count of requests beyond the budget halves at this interval. */
-  private static final long EXCESS_HALF_LIFE_US = 1_000_000;
-
   /** Honest phones exceed the budget only by what they do not hear, and far less often. */
-  private static final int MAX_EXCESS_COUNT = 20;
-
-  private static final int MAX_EXCESS_SENDER_COUNT = 64;
+  private static final int MAX_EXCESS_RATE = 20;
 
   private final LocalTimer timer;
-  private final Map<Integer, Integer> excessCountsBySenderId = new HashMap<>();
-  private long halvedAtUs = Times.NEVER_US;
+  private final FloodDetector excessRequests = new FloodDetector(MAX_EXCESS_RATE);
   private SpareAirtime granted = SpareAirtime.UNLIMITED;
   private double minShare;
   private double usedCount;
@@ -79,26 +70,14 @@ public final class ContentionBudget {
    * all, so that a few phones cannot silence the others.
    */
   public void onRequestOverheard(int senderId) {
-    if (!recordExcess(senderId) && senderId != lastSenderId) {
+    boolean flooding = excessRequests.isFlooding(timer.getNowUs(), senderId);
+    if (flooding || !hasRoom()) {
+      excessRequests.countRequest(timer.getNowUs(), senderId);
+    }
+    if (!flooding && senderId != lastSenderId) {
       countRequest();
       lastSenderId = senderId;
     }
-  }
-
-  /** Notes a request beyond the budget, and returns whether its sender keeps disregarding that. */
-  private boolean recordExcess(int senderId) {
-    if (timer.getNowUs() - halvedAtUs > EXCESS_HALF_LIFE_US) {
-      halvedAtUs = timer.getNowUs();
-      excessCountsBySenderId.replaceAll((id, count) -> count / 2);
-      excessCountsBySenderId.values().removeIf(count -> count == 0);
-    }
-    int count = excessCountsBySenderId.getOrDefault(senderId, 0);
-    boolean flooding = count > MAX_EXCESS_COUNT;
-    if ((flooding || !hasRoom())
-        && (count > 0 || excessCountsBySenderId.size() < MAX_EXCESS_SENDER_COUNT)) {
-      excessCountsBySenderId.put(senderId, count + 1);
-    }
-    return flooding;
   }
 
   /** Counts a request, which ends the run of the previous sender. */

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.relay;
 
+import org.gareplay.protocol.phone.link.FloodDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,6 +55,9 @@ public final class MemberRelay {
   /** A rate is right if the weakest requester gets this share; it loses up to 30 % at any rate. */
   private static final double TARGET_DELIVERY = 0.55;
 
+  /** Members' frames collide with the heads', so they answer no phone that keeps lying. */
+  private static final int MAX_FALSE_RATE = 2;
+
   /** Covers fading until delivery has been measured. */
   private static final double MARGIN_DB = 5;
 
@@ -69,6 +73,7 @@ public final class MemberRelay {
   private final SegmentCache cache;
   private final RecordStore records;
   private final SendQueue symbols;
+  private final FloodDetector falseRequests = new FloodDetector(MAX_FALSE_RATE);
   private final RecordQueue recordQueue = new RecordQueue();
   private List<Long> offeredIds = new ArrayList<>();
   private double offerChance;
@@ -125,7 +130,12 @@ public final class MemberRelay {
 
   public void onFeedback(Frame frame, FrameBody.Feedback feedback, float snrDb) {
     boolean named = feedback.relayId() == sender.getPhoneId();
-    if ((named || feedback.relayId() == FrameBody.Feedback.ANY_MEMBER) && duty.hasSpareBattery()) {
+    if (feedback.deficits().stream().anyMatch(this::isImpossible)) {
+      falseRequests.countRequest(timer.getNowUs(), frame.senderId());
+    }
+    if ((named || feedback.relayId() == FrameBody.Feedback.ANY_MEMBER)
+        && duty.hasSpareBattery()
+        && !falseRequests.isFlooding(timer.getNowUs(), frame.senderId())) {
       powerDbm =
           sender.limitPower(
               isServing() ? Math.max(powerDbm - 1, frame.powerDbm()) : frame.powerDbm());
@@ -230,6 +240,11 @@ public final class MemberRelay {
               + ladder.drawBackoffUs(StrictMath.pow(10, surplusDb / 10 + (isServing() ? 2 : 0)));
       timer.scheduleTimer(recordsDueUs);
     }
+  }
+
+  private boolean isImpossible(Deficit deficit) {
+    GenerationState generation = cache.findGeneration(deficit.generationId());
+    return generation != null && deficit.symbolCount() > generation.symbolCount;
   }
 
   private @Nullable GenerationState findServable(Deficit deficit) {
