@@ -32,7 +32,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("Repair fills the channel, and the tower serves each phone separately")
   void crowdThatReturnsAfterAMinute_recoversWithin30s() throws IOException {
     runScenario(
         readScenario(
