@@ -68,8 +68,8 @@ public interface PhoneListener {
 
   /**
    * Delivers the segments of a requested clip in order. Playback starts with {@code index} 0, which
-   * is withheld for up to 20 s, until the rest is expected to arrive in time. The rendition changes only at a key
-   * frame.
+   * is withheld for up to 20 s, until the rest is expected to arrive in time. The rendition changes
+   * only at a key frame.
    */
   default void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
     onClipSegmentFetched(clip, index, bytes);

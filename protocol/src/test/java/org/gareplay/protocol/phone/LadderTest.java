@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
@@ -8,6 +7,7 @@ import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;

@@ -1,14 +1,14 @@
 package org.gareplay.protocol.edge.admission;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
@@ -53,7 +53,9 @@ public final class DirectDownloads {
   /** Recovery also takes what stripes leave of this share of the tower. */
   private static final double RECOVERY_BANDWIDTH_SHARE = 0.55;
 
-  /** A recovery yields its slot at this lead over a waiting one. Each change idles a slot for 1 s. */
+  /**
+   * A recovery yields its slot at this lead over a waiting one. Each change idles a slot for 1 s.
+   */
   private static final long MAX_LEAD_BYTES = 2_000_000;
 
   private record Request(
@@ -168,7 +170,8 @@ public final class DirectDownloads {
     // A refused phone backs off for longer than a request lives, and must keep its age.
     transfers
         .values()
-        .removeIf(transfer -> transfer.expireRequests(nowUs) && !isRecovering(transfer.getSession()));
+        .removeIf(
+            transfer -> transfer.expireRequests(nowUs) && !isRecovering(transfer.getSession()));
     List<SavedTransfer> yielding = listYieldingTransfers();
     downloaders.setRecoveryPending(
         !recoveryTimesUs.keySet().stream().allMatch(downloaders::isDownloading));
@@ -281,9 +284,7 @@ public final class DirectDownloads {
   private boolean isAdmitted(long nowUs, Session session, boolean supplied, boolean reserve) {
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
     double awaitedCount =
-        isRecovering(session)
-            ? 0
-            : downloaders.countAwaitedSlots(recoveryTimesUs.keySet());
+        isRecovering(session) ? 0 : downloaders.countAwaitedSlots(recoveryTimesUs.keySet());
     boolean overdue =
         session.isStatusPending()
             && nowUs - session.getStatusRequestedAtUs() > session.roundTrip.getTimeoutUs();

@@ -119,7 +119,9 @@ final class Sector {
   /** Returns the heads whose lag can only come from the sector, and not from their own links. */
   List<Head> listMeasuringHeads() {
     List<Head> heads = new ArrayList<>();
-    clusters.values().forEach(cluster -> heads.addAll(Head.listUnblocked(cluster.leases.getHeads())));
+    clusters
+        .values()
+        .forEach(cluster -> heads.addAll(Head.listUnblocked(cluster.leases.getHeads())));
     return heads;
   }
 

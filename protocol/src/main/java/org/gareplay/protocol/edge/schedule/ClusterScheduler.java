@@ -1,6 +1,5 @@
 package org.gareplay.protocol.edge.schedule;
 
-import org.gareplay.protocol.radio.FrameBody;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -22,6 +21,7 @@ import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -360,7 +360,8 @@ public final class ClusterScheduler {
           supplied && !replays.isEmpty() && !isQueued(current)
               ? pollReplayShare(nowUs, current)
               : null;
-      if (share == null && senders.stream().noneMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))) {
+      if (share == null
+          && senders.stream().noneMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))) {
         return;
       }
       share =
@@ -375,7 +376,9 @@ public final class ClusterScheduler {
     }
   }
 
-  /** Recovery may queue at a head, where live video overtakes it, but not in the head's downlink. */
+  /**
+   * Recovery may queue at a head, where live video overtakes it, but not in the head's downlink.
+   */
   private static boolean hasRoom(long nowUs, HeadLink link, boolean recovering) {
     return link.hasFreeTurn(
         nowUs,
@@ -406,7 +409,8 @@ public final class ClusterScheduler {
     }
     Predicate<Head> holders = head -> !item.lackingIds().contains(head.session.phoneId);
     // A few holders have too few of the turns, and a backlog of recovery needs all of them.
-    boolean backlogged = links.getMedian(link -> link.getBacklogUs(nowUs), 0) > RECOVERY_HORIZON_US / 2.0;
+    boolean backlogged =
+        links.getMedian(link -> link.getBacklogUs(nowUs), 0) > RECOVERY_HORIZON_US / 2.0;
     long holderCount = leases.getHeads().stream().filter(holders).count();
     boolean recovery = catalogue.isRecovery(nowUs, item.entry().info.segment());
     boolean cached =

@@ -1,8 +1,8 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.edge.coordinator.BlockReport;

@@ -335,7 +335,8 @@ final class Striper {
 
   /** Returns the bytes of the symbols that heads have confirmed since the previous call. */
   long takeConfirmedBytes(long nowUs, List<Head> heads) {
-    return window.updateWindow(nowUs, Head.areMostQueued(Head.listUnblocked(heads), window.getToleratedQueueUs()));
+    return window.updateWindow(
+        nowUs, Head.areMostQueued(Head.listUnblocked(heads), window.getToleratedQueueUs()));
   }
 
   long getWindowBytes() {

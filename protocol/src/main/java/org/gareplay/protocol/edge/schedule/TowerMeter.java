@@ -93,7 +93,8 @@ public final class TowerMeter {
     cautiousMbps =
         queued
             ? Math.min(cautiousMbps, boundMbps)
-            : cautiousMbps * StrictMath.pow(2, Math.min(1, 2 * getGrowthUs(nowUs, elapsedUs) / DOUBLING_US));
+            : cautiousMbps
+                * StrictMath.pow(2, Math.min(1, 2 * getGrowthUs(nowUs, elapsedUs) / DOUBLING_US));
     mbps = Head.areMostQueued(heads, CONGESTED_LAG_US) ? Math.min(mbps, boundMbps) : mbps;
     congested = Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US);
     confirmingSinceUs = confirmedBytes == 0 ? nowUs : confirmingSinceUs;
@@ -112,7 +113,9 @@ public final class TowerMeter {
     updatedAtUs = nowUs;
   }
 
-  /** Weights {@code elapsedUs} by the time since the last queue, as the cubic growth of RFC 9438. */
+  /**
+   * Weights {@code elapsedUs} by the time since the last queue, as the cubic growth of RFC 9438.
+   */
   private double getGrowthUs(long nowUs, long elapsedUs) {
     double periodCount = (nowUs - queuedAtUs) / DOUBLING_US;
     return elapsedUs * (1 + 3 * periodCount * periodCount);

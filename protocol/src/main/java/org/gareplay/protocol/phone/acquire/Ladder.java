@@ -136,8 +136,7 @@ public final class Ladder {
    * roomy.
    */
   boolean needsMembers(Need need) {
-    return !heads.isCovering()
-        || (need.stallCount >= ESCALATION_STALL_COUNT && isChannelRoomy());
+    return !heads.isCovering() || (need.stallCount >= ESCALATION_STALL_COUNT && isChannelRoomy());
   }
 
   /** Returns whether video that no neighbour has requested would leave the heads' turns intact. */

@@ -119,8 +119,8 @@ public final class SegmentFetcher {
   }
 
   /**
-   * Leaves the rest of a missed segment to the tower until the next {@link #fetchSegments}, if heads
-   * have sent most of it and their airtime is better spent on the following ones.
+   * Leaves the rest of a missed segment to the tower until the next {@link #fetchSegments}, if
+   * heads have sent most of it and their airtime is better spent on the following ones.
    *
    * @return whether it has done so
    */
@@ -213,9 +213,7 @@ public final class SegmentFetcher {
     askHeads(known);
     long elapsedUs = timer.getNowUs() - startedAtUs;
     boolean slow =
-        isChannelFull()
-            || late
-            || (!forClip && elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US);
+        isChannelFull() || late || (!forClip && elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US);
     radioLimited =
         slow
             && !forClip

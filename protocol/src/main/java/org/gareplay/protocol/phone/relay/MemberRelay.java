@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone.relay;
 
-import org.gareplay.protocol.phone.link.FloodDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,6 +11,7 @@ import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.DutyBudget;
+import org.gareplay.protocol.phone.link.FloodDetector;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;

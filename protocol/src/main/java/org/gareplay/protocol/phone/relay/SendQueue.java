@@ -1,7 +1,5 @@
 package org.gareplay.protocol.phone.relay;
 
-import org.gareplay.protocol.record.Manifest;
-import org.gareplay.protocol.record.GenerationInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +21,8 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.radio.RateStep;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
@@ -51,8 +51,8 @@ final class SendQueue {
   private static final long MAX_SPREAD_US = 150_000;
 
   /**
-   * Recovered generations alternate until they have this many symbols together. A burst of loss would
-   * otherwise take most of a short one, and its repair would serve only one phone.
+   * Recovered generations alternate until they have this many symbols together. A burst of loss
+   * would otherwise take most of a short one, and its repair would serve only one phone.
    */
   private static final int INTERLEAVED_SYMBOL_COUNT = 4 * GenerationInfo.MAX_SYMBOL_COUNT;
 
@@ -257,7 +257,9 @@ final class SendQueue {
         : best;
   }
 
-  /** Recovery may take every other frame of new live video, which then meets more bursts of loss. */
+  /**
+   * Recovery may take every other frame of new live video, which then meets more bursts of loss.
+   */
   private boolean canSpread(SendEntry entry) {
     return entry.priority == SendEntry.Priority.DEPENDENT
         && timer.getNowUs() - entry.queuedAtUs < MAX_SPREAD_US;

@@ -1,6 +1,5 @@
 package org.gareplay.protocol.edge.admission;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
@@ -9,6 +8,7 @@ import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
@@ -168,8 +168,10 @@ class DirectDownloadsTest {
 
   /** Returns the bytes that each phone gets if it keeps asking for missed live segments. */
   private List<Long> recoverForTenSeconds(int phoneCount, double slotCount, double stripeMbps) {
-    List<TestSegment> missed = Stream.generate(() -> storeSegment(LIVE_ID, 200_000)).limit(5).toList();
-    List<Session> sessions = IntStream.range(0, phoneCount).mapToObj(TestHeads::createSession).toList();
+    List<TestSegment> missed =
+        Stream.generate(() -> storeSegment(LIVE_ID, 200_000)).limit(5).toList();
+    List<Session> sessions =
+        IntStream.range(0, phoneCount).mapToObj(TestHeads::createSession).toList();
     downloaders.setLimits(slotCount, slotCount);
     long startUs = nowUs + 10 * SECOND_US;
     for (long timeUs = startUs; timeUs < startUs + 10 * SECOND_US; timeUs += TICK_US) {

@@ -1,16 +1,16 @@
 package org.gareplay.protocol.edge.schedule;
 
-import org.gareplay.protocol.airtime.AirtimePlan;
-import org.gareplay.protocol.radio.Rate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.coordinator.BlockReport;
 import org.gareplay.protocol.edge.coordinator.SyntheticVenue;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.testing.TestMaps;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,10 +1,10 @@
 package org.gareplay.protocol.phone.link;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.SpareAirtime;
