@@ -129,7 +129,7 @@ final class StreamRoutes {
     List<SegmentId> segments =
         replica.queryMatch(
             match -> match.listSegments(new SegmentId(streamId, first, rendition), limit));
-    awaitRecordedDeadlines(segments);
+    awaitFinalDeadlines(replica, segments);
     context.json(
         replica.<SegmentList>queryMatch(
             match ->
@@ -150,14 +150,19 @@ final class StreamRoutes {
     return SegmentView.describeSegment(name, match.readManifest(segment));
   }
 
-  /** That takes one commit. After the timeout, the leader's pings have spread each deadline. */
-  private void awaitRecordedDeadlines(List<SegmentId> segments) throws InterruptedException {
-    for (int attempt = 0;
-        attempt < DEADLINE_POLL_COUNT
-            && !replica.queryMatch(match -> segments.stream().allMatch(match::hasRecordedDeadline));
-        attempt++) {
+  /**
+   * Waits for the commit of the deadlines. If their entries are queued behind video, it suffices
+   * that the leader, whose pings carry them, still has a majority.
+   */
+  static void awaitFinalDeadlines(OriginReplica replica, List<SegmentId> segments)
+      throws InterruptedException {
+    for (int attempt = 0; attempt < DEADLINE_POLL_COUNT; attempt++) {
+      if (replica.queryMatch(match -> segments.stream().allMatch(match::hasRecordedDeadline))) {
+        return;
+      }
       Thread.sleep(DEADLINE_POLL_MS);
     }
+    replica.awaitCurrent();
   }
 
   /** Returns 0 if the request means the latest stream of its name. */

@@ -45,7 +45,7 @@ record Change(
 
   /** Returns whether a client asked for this change. The leader's own have even request ids. */
   boolean isRequested() {
-    return (requestId & 1) != 0;
+    return segment != null || (requestId & 1) != 0;
   }
 
   static Change readFrom(WireReader in, int entryVersion) {

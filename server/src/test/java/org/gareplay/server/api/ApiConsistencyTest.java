@@ -14,20 +14,25 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.Mp4Writer;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.MatchState;
 import org.gareplay.server.origin.Upload;
+import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -150,6 +155,23 @@ class ApiConsistencyTest {
       writer.writeSegment(origins.sendRequest(1, origins.adminToken, route + "/" + number).body());
     }
     return output.toByteArray();
+  }
+
+  @Test
+  void shouldListNoDeadlineThatOnlyAnIsolatedLeaderKnows() throws Exception {
+    AtomicReference<SegmentId> segment = new AtomicReference<>();
+    origins.publicationListener =
+        (id, record) -> {
+          if (record.getBody() instanceof Manifest manifest
+              && segment.compareAndSet(null, manifest.segment())) {
+            origins.isolatedIds.add(id);
+          }
+        };
+    origins.publishRecording("isolated", recording);
+    OriginReplica former = origins.servers[origins.isolatedIds.iterator().next()].getReplica();
+
+    assertThatThrownBy(() -> StreamRoutes.awaitFinalDeadlines(former, List.of(segment.get())))
+        .isInstanceOf(CommandException.class);
   }
 
   @Test

@@ -18,8 +18,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.replication.StartMode;
@@ -40,6 +42,9 @@ final class LoopbackOrigins implements AutoCloseable {
 
   /** The replicas that exchange no messages with their peers. */
   final Set<Integer> isolatedIds = ConcurrentHashMap.newKeySet();
+
+  /** Receives the replica id, on its event loop. */
+  volatile BiConsumer<Integer, SignedRecord> publicationListener = (id, record) -> {};
 
   final KeyDirectory keys;
   final VenueFile venue;
@@ -95,7 +100,7 @@ final class LoopbackOrigins implements AutoCloseable {
                 new OriginOptions.Hooks(
                     ServerClock::getNowUs,
                     ServerClock::getWallClockOffsetUs,
-                    record -> {},
+                    record -> publicationListener.accept(id, record),
                     () -> isolatedIds.contains(id),
                     () -> 0)));
   }

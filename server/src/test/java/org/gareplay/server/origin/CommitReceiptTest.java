@@ -108,6 +108,21 @@ class CommitReceiptTest {
   }
 
   @Test
+  void shouldCoverASegmentWhoseTokenIsEven() {
+    try (VirtualCluster cluster = new VirtualCluster(1, 1, VirtualCluster.SHORT_FORMAT)) {
+      cluster.advanceMs(3050);
+      SimulatedDisk oldDisk = cluster.copyDisk(0);
+      cluster.publisher.setSegmentToken(2);
+      cluster.advanceMs(300);
+      cluster.crashNode(PUBLISHER);
+      restartReplicas(cluster, List.of(oldDisk));
+      cluster.advanceMs(3000);
+
+      assertThat(cluster.getProblem(0)).contains("old copy");
+    }
+  }
+
+  @Test
   void shouldNotMistakeItsSuccessorsReceiptForALoss() {
     try (VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT)) {
       cluster.advanceMs(3000);
