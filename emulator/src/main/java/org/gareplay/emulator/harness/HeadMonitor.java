@@ -188,7 +188,7 @@ final class HeadMonitor {
   }
 
   void onHeadRemoved(long timeUs, int phone, boolean planned) {
-    roles.onRemoved(timeUs, phone, planned);
+    roles.onRemoved(timeUs, phone);
     // After a planned removal the head may continue at another edge, which is no new start.
     if (!planned) {
       endTrial(phone);

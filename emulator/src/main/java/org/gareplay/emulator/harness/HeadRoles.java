@@ -79,18 +79,17 @@ final class HeadRoles {
     removedAtUs[phone] = NEVER_US;
   }
 
-  /** An unplanned removal also ends the appointments that every edge has lost in a crash. */
-  void onRemoved(long timeUs, int phone, boolean planned) {
+  /** A removal also ends the appointments that every edge has lost in a crash. */
+  void onRemoved(long timeUs, int phone) {
     Deque<Long> timesUs = getAppointmentTimesUs(phone);
     timesUs.pollLast();
-    if (!planned) {
       int cluster = context.getCurrentCluster(context.phones.get(phone));
       timesUs.removeIf(
           appointedAtUs ->
               context.getClusterEdges(cluster).stream()
                   .allMatch(
                       edge -> appointedAtUs < edge.crashedAtUs && edge.crashedAtUs <= timeUs));
-    }
+    
     removedAtUs[phone] = timeUs;
   }
 }
