@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -122,6 +123,24 @@ class EdgeFailoverTest {
     assertThat(heads).flatMap(head -> head.listDownlink(DownlinkMessage.Dismissal.class)).isEmpty();
     assertThat(preferred.listHeadIds())
         .hasSameElementsAs(heads.stream().map(head -> head.id).toList());
+  }
+
+  @Test
+  void shouldNotAppointHeadsWhileAppointmentsOfAnotherEdgeAreInFlight() {
+    TestNetwork split = new TestNetwork();
+    split.runFor(SECOND_US);
+    Stream.generate(split::addViewer).limit(4).forEach(phone -> phone.setTowerDelayUs(150_000));
+    split.runFor(SECOND_US / 10);
+    for (TestPhone phone : Stream.generate(split::addViewer).limit(4).toList()) {
+      phone.setTowerDelayUs(150_000);
+      phone.receiveTowerMessage(0, new DownlinkMessage.Redirect(1).toBytes());
+      phone.uplinkFilter = message -> message instanceof UplinkMessage.Ping ? new UplinkMessage.Leave(1) : message;
+    }
+    split.repeatTask(10_000, () -> assertThat(split.edges).anyMatch(edge -> edge.listHeadIds().isEmpty()));
+    split.runFor(SECOND_US);
+
+    assertThat(split.edges).allMatch(edge -> !edge.listClusters().isEmpty());
+    assertThat(split.listHeads()).isNotEmpty();
   }
 
   @Test

@@ -93,12 +93,13 @@ public final class HeadLeases {
     return headIds;
   }
 
-  /** Returns whether a holder has reported as a head within {@code SILENCE_US}. */
-  public boolean hasReportingHead(long nowUs) {
+  /** Returns whether a holder has reported as a head within {@code SILENCE_US}, or cannot have yet. */
+  public boolean hasWorkingHead(long nowUs) {
     return table.heads.stream()
         .anyMatch(
             head ->
-                head.candidate.isClaiming() && nowUs - head.session.getHeardAtUs() < SILENCE_US);
+                (head.candidate.isClaiming() && nowUs - head.session.getHeardAtUs() < SILENCE_US)
+                    || (!head.adopted && nowUs - head.appointedAtUs < OVERDUE_US));
   }
 
   /**

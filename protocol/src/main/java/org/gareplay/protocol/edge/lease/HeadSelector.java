@@ -118,7 +118,7 @@ final class HeadSelector {
       lease.setState(State.SILENT);
       table.reportLoss(nowUs, lease);
     }
-    if (lost && ownedElsewhere && !isAnyServed(nowUs)) {
+    if (lost && ownedElsewhere && nowUs - monitor.getHeardAtUs() > SILENCE_US) {
       table.revokeLease(nowUs, lease, true); // The heads left while this edge was cut off.
     } else if (lost) {
       lease.renewUntilCrash(monitor.getFrameGapUs());

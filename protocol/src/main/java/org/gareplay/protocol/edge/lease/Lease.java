@@ -48,6 +48,7 @@ final class Lease {
   private long replacedAtUs = Times.NEVER_US;
   private long backoffUs;
   private boolean servedElsewhere;
+  private boolean holderLost;
 
   /** Creates a vacant lease that counts as served up to {@code servedAtUs}. */
   Lease(long servedAtUs) {
@@ -82,6 +83,7 @@ final class Lease {
   void grantTo(Head head) {
     assert head.candidate.getDuty() == Duty.HEAD && !substitutes.contains(head.candidate);
     holder = head;
+    holderLost = false;
     setState(State.OFFERED);
   }
 
@@ -154,9 +156,14 @@ final class Lease {
     receivingAtUs = Math.max(receivingAtUs, witnessedAtUs);
   }
 
-  /** Sets whether another edge has the cluster's heads, which renews a vacant lease. */
-  void setServedElsewhere(long nowUs, boolean servedElsewhere) {
-    this.servedElsewhere = servedElsewhere;
+  /** Notes that the holder has failed, so that it cannot be serving at another edge. */
+  void markHolderLost() {
+    holderLost = true;
+  }
+
+  /** Sets whether another edge has heads for the cluster, which renews a lease that one has left. */
+  void setServedElsewhere(long nowUs, boolean ownedElsewhere) {
+    servedElsewhere = ownedElsewhere && !holderLost;
     if (servedElsewhere && holder == null) {
       witnessedAtUs = Math.max(witnessedAtUs, nowUs);
       receivingAtUs = Math.max(receivingAtUs, nowUs);

@@ -134,6 +134,7 @@ final class LeaseTable {
     boolean silent = lease.getState() == State.SILENT;
     Head head = vacateLease(nowUs, lease);
     if (!planned) {
+      lease.markHolderLost();
       head.session.dutyRecord.recordFailure(nowUs);
       lossListener.accept(head);
     }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.node;
 
+import java.util.Collections;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class BlockOwners {
   private final long[] reportedAtUs;
 
   private long sentAtUs = Times.NEVER_US;
+  private List<Integer> sentBlocks = Collections.emptyList();
 
   BlockOwners(EdgeConfig config, EdgeHost host) {
     this.host = host;
@@ -57,15 +59,17 @@ final class BlockOwners {
   }
 
   void sendDueReport(long nowUs, Map<Integer, Cluster> clustersByBlock) {
-    if (nowUs - sentAtUs < INTERVAL_US) {
+    List<Integer> blocks =
+        clustersByBlock.entrySet().stream()
+            .filter(entry -> entry.getValue().leases.hasWorkingHead(nowUs))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toList());
+    // A newly owned block is reported at once, because the other edge may be about to appoint heads.
+    if (nowUs - sentAtUs < INTERVAL_US && sentBlocks.containsAll(blocks)) {
       return;
     }
     sentAtUs = nowUs;
-    List<Integer> blocks =
-        clustersByBlock.entrySet().stream()
-            .filter(entry -> entry.getValue().leases.hasReportingHead(nowUs))
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toList());
+    sentBlocks = blocks;
     byte[] message =
         new WireWriter()
             .writeInt8(MESSAGE_TYPE)

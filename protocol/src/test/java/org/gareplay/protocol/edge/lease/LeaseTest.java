@@ -53,4 +53,18 @@ class LeaseTest {
 
     assertThat(lease.getRenewal().getServedAtUs()).isEqualTo(expectedUs);
   }
+
+  @ParameterizedTest
+  @CsvSource({"false, 5000", "true, 0"})
+  void shouldRenewVacancyForAnotherEdgeUnlessItsHolderFailed(boolean failed, long expectedUs) {
+    grantLease(0);
+    lease.vacate();
+    if (failed) {
+      lease.markHolderLost();
+    }
+    lease.setServedElsewhere(5000, true);
+
+    assertThat(lease.getRenewal().getServedAtUs()).isEqualTo(expectedUs);
+    assertThat(lease.getRenewal().impaired()).isEqualTo(failed);
+  }
 }
