@@ -83,13 +83,12 @@ final class HeadRoles {
   void onRemoved(long timeUs, int phone) {
     Deque<Long> timesUs = getAppointmentTimesUs(phone);
     timesUs.pollLast();
-      int cluster = context.getCurrentCluster(context.phones.get(phone));
-      timesUs.removeIf(
-          appointedAtUs ->
-              context.getClusterEdges(cluster).stream()
-                  .allMatch(
-                      edge -> appointedAtUs < edge.crashedAtUs && edge.crashedAtUs <= timeUs));
-    
+    int cluster = context.getCurrentCluster(context.phones.get(phone));
+    timesUs.removeIf(
+        appointedAtUs ->
+            context.getClusterEdges(cluster).stream()
+                .allMatch(edge -> appointedAtUs < edge.crashedAtUs && edge.crashedAtUs <= timeUs));
+
     removedAtUs[phone] = timeUs;
   }
 }

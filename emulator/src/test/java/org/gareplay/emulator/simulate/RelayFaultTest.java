@@ -11,6 +11,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the relaying that need the channel's and the tower's models. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -105,6 +106,23 @@ class RelayFaultTest extends SimulationFixture {
             "seed=580007",
             "streams.0.segment_ms=200",
             "events=[{'at_s':7.9,'action':'set','values':{'streams.0.size_factor':0.03}},{'at_s':8.9,'action':'crash','target':{'role':'head','count':3}}]"));
+  }
+
+  /** As in a ground of 100,000 seats, each head has one frame in a cycle of about 500 ms. */
+  @Test
+  @ExpectedToFail(
+      "A frame often waits for its turn until the neighbours have delivered its segment")
+  void headsThatCrashOnAnOvercrowdedChannel_areReplacedWithinOneSecond() throws IOException {
+    runSampledScenario(
+        readScenario(
+            "cluster",
+            "duration_s=10",
+            "warmup_s=4",
+            "layout=[{'shape':'grid','columns':8,'rows':6,'width_m':3,'height_m':3,'phones':6}]",
+            "radio.max_rate_mbps=6",
+            "tower={'sectors':6,'downloader_limit':200,'delay_ms':[40,200]}",
+            "streams=[{'name':'live','segment_ms':200,'mbps':0.8}]",
+            "events=[{'at_s':4.6,'action':'crash','target':{'role':'head','count':1}}]"));
   }
 
   private Report blockThreeDownlinks() throws IOException {

@@ -1,10 +1,10 @@
 package org.gareplay.protocol.edge;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -134,9 +134,11 @@ class EdgeFailoverTest {
     for (TestPhone phone : Stream.generate(split::addViewer).limit(4).toList()) {
       phone.setTowerDelayUs(150_000);
       phone.receiveTowerMessage(0, new DownlinkMessage.Redirect(1).toBytes());
-      phone.uplinkFilter = message -> message instanceof UplinkMessage.Ping ? new UplinkMessage.Leave(1) : message;
+      phone.uplinkFilter =
+          message -> message instanceof UplinkMessage.Ping ? new UplinkMessage.Leave(1) : message;
     }
-    split.repeatTask(10_000, () -> assertThat(split.edges).anyMatch(edge -> edge.listHeadIds().isEmpty()));
+    split.repeatTask(
+        10_000, () -> assertThat(split.edges).anyMatch(edge -> edge.listHeadIds().isEmpty()));
     split.runFor(SECOND_US);
 
     assertThat(split.edges).allMatch(edge -> !edge.listClusters().isEmpty());

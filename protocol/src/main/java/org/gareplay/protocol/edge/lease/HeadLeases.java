@@ -93,7 +93,9 @@ public final class HeadLeases {
     return headIds;
   }
 
-  /** Returns whether a holder has reported as a head within {@code SILENCE_US}, or cannot have yet. */
+  /**
+   * Returns whether a holder has reported as a head within {@code SILENCE_US}, or cannot have yet.
+   */
   public boolean hasWorkingHead(long nowUs) {
     return table.heads.stream()
         .anyMatch(

@@ -161,7 +161,9 @@ final class Lease {
     holderLost = true;
   }
 
-  /** Sets whether another edge has heads for the cluster, which renews a lease that one has left. */
+  /**
+   * Sets whether another edge has heads for the cluster, which renews a lease that one has left.
+   */
   void setServedElsewhere(long nowUs, boolean ownedElsewhere) {
     servedElsewhere = ownedElsewhere && !holderLost;
     if (servedElsewhere && holder == null) {

@@ -1,7 +1,7 @@
 package org.gareplay.protocol.edge.node;
 
-import java.util.Collections;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -64,7 +64,8 @@ final class BlockOwners {
             .filter(entry -> entry.getValue().leases.hasWorkingHead(nowUs))
             .map(Map.Entry::getKey)
             .collect(Collectors.toList());
-    // A newly owned block is reported at once, because the other edge may be about to appoint heads.
+    // A newly owned block is reported at once, because the other edge may be about to appoint
+    // heads.
     if (nowUs - sentAtUs < INTERVAL_US && sentBlocks.containsAll(blocks)) {
       return;
     }
