@@ -340,7 +340,8 @@ final class ShareCutter {
         Share.Purpose.REPLAY,
         symbols,
         frameCount - symbols.size(),
-        drawBroadcastCount(part, 0.5),
+        // Phones that ask the tower get their manifests from it too.
+        toppedUp ? 0 : drawBroadcastCount(part, 0.5),
         holders == null ? head -> true : holders);
   }
 

@@ -48,7 +48,7 @@ final class SendQueue {
   private static final int MAX_ENTRY_COUNT = 128;
 
   /** Live video is spread over less than the interval between a camera's chunks. */
-  private static final long MAX_SPREAD_US = 150_000;
+  private static final long MAX_SPREAD_US = 180_000;
 
   /**
    * Recovered generations alternate until they have this many symbols together. A burst of loss
@@ -243,10 +243,10 @@ final class SendQueue {
     }
     if (best != null
         && bestReplay != null
-        && frameSequence % 2 == 1
+        && frameSequence % 3 != 0
         && canSpread(best)
         && !isUpload(bestReplay)) {
-      return bestRepair != null && frameSequence % 4 == 1 ? bestRepair : bestReplay;
+      return bestRepair != null && frameSequence % 3 == 1 ? bestRepair : bestReplay;
     }
     // Repair and replays alternate, so that forged feedback cannot stop a replay.
     return best == null
@@ -258,10 +258,11 @@ final class SendQueue {
   }
 
   /**
-   * Recovery may take every other frame of new live video, which then meets more bursts of loss.
+   * Recovery may take two of three frames from new live video, which then meets more bursts of
+   * loss.
    */
   private boolean canSpread(SendEntry entry) {
-    return entry.priority == SendEntry.Priority.DEPENDENT
+    return entry.priority.compareTo(SendEntry.Priority.REQUESTED) < 0
         && timer.getNowUs() - entry.queuedAtUs < MAX_SPREAD_US;
   }
 
