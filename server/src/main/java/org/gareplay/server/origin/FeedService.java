@@ -43,6 +43,9 @@ final class FeedService {
     List<Integer> replayedState = List.of();
 
     long replayExpiryUs;
+
+    long matchId;
+    Map<SegmentId, Long> deadlinesMs = Map.of();
   }
 
   private final OriginHost host;
@@ -154,6 +157,8 @@ final class FeedService {
     }
     Subscriber subscriber = subscribers.computeIfAbsent(client, key -> new Subscriber());
     subscriber.edgeId = subscription.edgeId();
+    subscriber.matchId = subscription.matchId();
+    subscriber.deadlinesMs = subscription.deadlinesMs();
     subscriber.expiryUs = nowUs + timeoutUs;
     selectVideoPath(subscription.edgeId(), subscription.relayId());
     if (time.isServing()) {
@@ -166,6 +171,17 @@ final class FeedService {
       clients.sendMessage(client, time.createStaleReply(subscription.heartbeat().sentUs()));
       sendDueReplay(client, subscriber, subscription);
     }
+  }
+
+  /**
+   * Returns the deadline that an earlier leader has pushed to an edge, or 0 if none reports one.
+   */
+  long findPushedDeadlineMs(SegmentId segment) {
+    return subscribers.values().stream()
+        .filter(subscriber -> subscriber.matchId == state.getDirectory().matchId())
+        .mapToLong(subscriber -> subscriber.deadlinesMs.getOrDefault(segment, 0L))
+        .max()
+        .orElse(0);
   }
 
   private void selectVideoPath(int edgeId, int relayId) {

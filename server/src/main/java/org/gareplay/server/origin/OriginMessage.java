@@ -1,6 +1,8 @@
 package org.gareplay.server.origin;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
@@ -80,7 +82,8 @@ public sealed interface OriginMessage {
               in.readInt32("clip sequence", 0, 1 << 24),
               in.readInt32("outdated sequence", 0, 1 << 24),
               in.readInt8(),
-              in.readBoolean());
+              in.readBoolean(),
+              Subscription.readDeadlines(in));
       case 7 ->
           new Records(
               in.readInt64(),
@@ -394,6 +397,7 @@ public sealed interface OriginMessage {
    * @param relayId the follower through which the edge wants generations, or -1 for none
    * @param replayRequested whether pushes had a gap or have stopped; otherwise they are only
    *     delayed
+   * @param deadlinesMs the latest deadlines that the edge has received, while it hears no leader
    */
   record Subscription(
       Heartbeat heartbeat,
@@ -403,8 +407,11 @@ public sealed interface OriginMessage {
       int clipSequence,
       int outdatedSequence,
       int relayId,
-      boolean replayRequested)
+      boolean replayRequested,
+      Map<SegmentId, Long> deadlinesMs)
       implements OriginMessage {
+    public static final int MAX_DEADLINE_COUNT = 128;
+
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat
@@ -415,7 +422,17 @@ public sealed interface OriginMessage {
           .writeInt32(clipSequence)
           .writeInt32(outdatedSequence)
           .writeInt8(relayId)
-          .writeBoolean(replayRequested);
+          .writeBoolean(replayRequested)
+          .writeList(
+              deadlinesMs.entrySet(),
+              (out, deadline) -> deadline.getKey().writeTo(out).writeInt64(deadline.getValue()));
+    }
+
+    static Map<SegmentId, Long> readDeadlines(WireReader in) {
+      Map<SegmentId, Long> deadlinesMs = new HashMap<>();
+      in.readList(MAX_DEADLINE_COUNT, MatchEntry.Deadline::readFrom)
+          .forEach(deadline -> deadlinesMs.put(deadline.segment(), deadline.deadlineMs()));
+      return deadlinesMs;
     }
   }
 

@@ -83,7 +83,9 @@ final class PublicationService {
     // Edges that lack an inherited segment get it in the replay that their position triggers.
     List<MatchEntry.Deadline> deadlines = new ArrayList<>();
     while (!inheritedSegments.isEmpty()) {
-      publishSegment(inheritedSegments.remove(), deadlines);
+      SegmentId segment = inheritedSegments.remove();
+      long knownMs = Math.max(state.getDeadlineMs(segment), feed.findPushedDeadlineMs(segment));
+      publishSegment(segment, knownMs != 0 ? knownMs : chooseDeadlineMs(segment), deadlines);
     }
     List<SignedRecord> records = new ArrayList<>();
     while (!changes.isEmpty()) {
@@ -91,8 +93,9 @@ final class PublicationService {
       if (change.segment() == null) {
         records.add(Objects.requireNonNull(change.record()));
       } else {
-        records.addAll(publishSegment(change.segment().getId(), deadlines));
-        segmentListener.accept(change.segment().getId());
+        SegmentId segment = change.segment().getId();
+        records.addAll(publishSegment(segment, chooseDeadlineMs(segment), deadlines));
+        segmentListener.accept(segment);
       }
     }
     if (time.getConfirmedTimeMs() > timelineMs) {
@@ -112,10 +115,8 @@ final class PublicationService {
   }
 
   private List<SignedRecord> publishSegment(
-      SegmentId segment, List<MatchEntry.Deadline> deadlines) {
-    long deadlineMs = state.getDeadlineMs(segment);
-    MatchEntry.Deadline deadline =
-        new MatchEntry.Deadline(segment, deadlineMs != 0 ? deadlineMs : chooseDeadlineMs(segment));
+      SegmentId segment, long deadlineMs, List<MatchEntry.Deadline> deadlines) {
+    MatchEntry.Deadline deadline = new MatchEntry.Deadline(segment, deadlineMs);
     state.raiseUnrecordedDeadline(deadline);
     deadlines.add(deadline);
     List<SignedRecord> manifests = state.signManifests(segment);

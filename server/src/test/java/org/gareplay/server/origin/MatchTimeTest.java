@@ -12,6 +12,7 @@ import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first leader's clock shows true time, so match time must stay equal to true time. */
 class MatchTimeTest extends ShortSegmentFixture {
@@ -155,6 +156,19 @@ class MatchTimeTest extends ShortSegmentFixture {
     cluster.crashNode(EDGE);
     restartReplicas(1_800_000);
     cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs - cluster.nowUs);
+    cluster.startNode(EDGE);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.getMatchTimeMs()).isGreaterThan(cluster.nowUs / 1000 - 10);
+  }
+
+  @Test
+  @ExpectedToFail("Every server sees the same as after a short outage, and phones are not trusted")
+  void shouldResumeAtTrueTimeAfterALongOutageStopsAllWallClocks() {
+    cluster.crashNode(PUBLISHER);
+    cluster.crashNode(EDGE);
+    restartReplicas(1_800_000);
+    cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs - 1_790_000_000);
     cluster.startNode(EDGE);
     cluster.advanceMs(5000);
 

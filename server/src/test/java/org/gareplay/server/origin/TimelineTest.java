@@ -14,6 +14,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,18 +206,48 @@ class TimelineTest extends ShortSegmentFixture {
     assertThat(powerLost ? 0 : cluster.changedDeadlineCount).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepADeadlineThatOnlyAnEdgeHasReceived(boolean powerLost) {
+    loseNextDeadline(powerLost);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.acknowledged.size()).isGreaterThan(30);
+    assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
   @Test
-  @ExpectedToFail("No disk shows whether the manifest left during the fsync of its deadline")
-  void shouldKeepOneDeadlineIfAllReplicasLosePowerDuringAPublication() {
-    int publishedCount = cluster.published.size();
-    while (cluster.published.size() == publishedCount) {
-      cluster.runNextEvent();
-    }
-    IntStream.range(0, 3).forEach(cluster::crashNode);
-    IntStream.range(0, 3).forEach(cluster::startNode);
+  @ExpectedToFail("No reachable server knows whether the manifest left")
+  void shouldKeepADeadlineThatOnlyACrashedEdgeHasReceived() {
+    loseNextDeadline(true);
+    cluster.restartNode(EDGE, StartMode.NORMAL);
     cluster.advanceMs(5000);
 
     assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
+  /** The leader publishes one more segment, whose deadline reaches no other replica's disk. */
+  private void loseNextDeadline(boolean powerLost) {
+    int leaderId = cluster.getLeaderId();
+    int publishedCount = cluster.published.size();
+    cluster.messageFilter =
+        (receiverId, message) -> receiverId > 2 || cluster.published.size() == publishedCount;
+    while (cluster.published.size() == publishedCount) {
+      cluster.runNextEvent();
+    }
+    cluster.messageFilter = (receiverId, message) -> true;
+    for (int id = 0; id < 3; id++) {
+      if (powerLost) {
+        cluster.nodes.get(id).disk.cutPower();
+        cluster.crashNode(id);
+      } else {
+        setCut(leaderId, id, true);
+      }
+    }
+    if (powerLost) {
+      cluster.advanceMs(500);
+      IntStream.range(0, 3).forEach(cluster::startNode);
+    }
   }
 
   /** The deadlines' entries wait behind queued video. */
