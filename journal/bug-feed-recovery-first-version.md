@@ -1,4 +1,4 @@
-# Four faults in the recovery of a feed
+# Five faults in the recovery of a feed
 
 **Found by** the independent review of the [replicated recordings](bug-lost-feed-replica-loses-video.md), with real processes.
 
@@ -8,5 +8,6 @@
 | Video from an operator's stop was published. | Its age was the difference of two hosts' clocks. | A recording's id holds match time. | The review's script only |
 | After a stop or an outage of 90 s, the flush timeout cancelled the new recording. | The backlog ran in real time, and its wait counted against the sender. | It runs at full speed up to the present, and neither it nor a wait for the origin counts. | The review's scripts only |
 | Video repeated after a gap in the timestamps. | The first unsaved segment's timestamp was extrapolated across the gap. | `StartFilter` places the skipped pictures as the transcoder did. | `StartFilterTest` |
+| A killed ffmpeg ended the feed without its stored pieces. | Only a new host recovered them. | A failed transcoder gets one successor before the feed ends. | `FeedDurabilityTest.shouldSaveAcceptedVideoOfAKilledDecoder` |
 
 **Cost:** A reachable peer with a failing disk delays a recovery by 10 s or more.

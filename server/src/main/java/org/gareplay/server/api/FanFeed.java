@@ -273,6 +273,13 @@ final class FanFeed {
           loss += recoverRecording(recording);
         }
         loss += publishChunks(transcoder, first, new StopFilter(replica, name));
+        if (transcoder.hasFailed() && !cancelled) {
+          // The process may have been killed, so the stored pieces get a second transcoder.
+          abortReason.compareAndSet(null, released ? null : FAILED_REASON);
+          input.endInput();
+          camera.close();
+          loss += recoverRecording(getRecording());
+        }
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       reportFailure(e);
@@ -402,7 +409,9 @@ final class FanFeed {
     String loss =
         cancelled && state == Clip.State.PUBLISHED
             ? "; video that was sent far ahead of real time was not saved"
-            : cutShort && source.getPositionMs() > 0 ? UNSAVED_SUFFIX : "";
+            : cutShort && !source.equals(transcoder) && source.getPositionMs() > 0
+                ? UNSAVED_SUFFIX
+                : "";
     return unsavedMs > 0
         ? loss + "; " + unsavedMs / 1000.0 + " s of its video were not saved"
         : loss;

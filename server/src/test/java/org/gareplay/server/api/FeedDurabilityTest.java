@@ -255,6 +255,21 @@ class FeedDurabilityTest {
   }
 
   @Test
+  void shouldSaveAcceptedVideoOfAKilledDecoder() throws Exception {
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length * 3 / 8))).isEqualTo(200);
+
+    ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains("-nostats -copyts"))
+        .forEach(ProcessHandle::destroyForcibly);
+
+    waitUntil(() -> readClip().path("state").asText().equals("ended"));
+    assertThat(readClip().path("end_reason").asText()).doesNotContain("not saved");
+    assertThat(origins.requestAsOperator(0, "GET streams").findPath("duration_ms").asInt())
+        .isGreaterThan(2500);
+  }
+
+  @Test
   void shouldAnswerALongTitleWithWhatFansSeeOfIt() throws Exception {
     JsonNode feed = origins.requestJson(0, fan, "POST feeds?title=" + "x".repeat(49), "");
 
