@@ -1,10 +1,12 @@
 # Unexplained hangs
 
-**Found by** [runs on several machines](multi-machine-runs.md) and the [campaign](operating-envelope.md). Two were repeated on three shared cores, and neither hung. Nothing was changed.
+**Found by** [runs on several machines](multi-machine-runs.md), [timings](quiet-machine-timings.md) and the [campaign](operating-envelope.md). The records of those runs are gone.
 
 | Report | Result |
 |---|---|
-| 5,000 simultaneous TLS connections to an edge | From four client processes, each got its answer within 7.6 s. From one single-threaded client, all failed after 16 s in three runs, presumably at the 10 s handshake timeout. |
+| 5,000 simultaneous TLS connections to an edge | Reproduced and [fixed](bug-k35-tls-burst.md). |
 | Campaign seed 90428 never finished | It finished in 5.5 minutes, and failed the failover and recovery checks. |
-
-The stalled RTMP emulation, the elections under overload, the leader that was silent for 9 s and the stalls on four hosts were not repeated.
+| Repeated elections under overload | Reproduced with 22 JVMs on three cores: 58 terms in two minutes. A leader that is silent for 500 ms is replaced, as the failover time requires. The same workload passes on 12 cores. |
+| A leader that was silent for 9 s | Not repeated. It came with the harness's repeated uploads, which 88a35579 ended ([finding 28](promise-check.md)). |
+| An RTMP emulation without a result | Not repeated. It had 66 s for 40 s of work, beside another measurement; three other measurements of that build timed out too. |
+| Stalls of 4 s on four hosts | Not repeated. Each host ran 25 JVMs on 4 vCPUs, and later runs lost as much video when CPU was stolen. The scenario's own pause of 4 s is not the cause today: with six phone processes, the worst reported lag was 0.8 s. |
