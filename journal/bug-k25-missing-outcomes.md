@@ -3,7 +3,7 @@
 **Found by** the [simulations of playout](timeline-playout.md). No case plays wrong video.
 
 **After a reboot** (fixed), segments got no outcome until the phone learned the time, because the boot clock had restarted. The checkpoint now also holds the wall
-clock, and uses it if the boot clock went back or lags it by over 2 s, for an absence of up to 60 s. Test: `RestartPlayoutTest.shouldSkipEveryWatchedSegmentAfterReboot`.
+clock, and uses it if the boot clock went back or shows less uptime than the absence, for an absence of up to 60 s. Test: `RestartPlayoutTest.shouldSkipEveryWatchedSegmentAfterReboot`.
 Cost: a wall clock that steps during the reboot shifts the skips by as much until an edge answers, which can cost up to 60 s of live video.
 
 **After sleep** (fixed), `gareplay phone` skipped late by the time slept. On Linux it now follows `/proc/uptime`. Test: `SuspendSwitchTest.detectedSleepAdvancesTheClock`.

@@ -116,6 +116,22 @@ class RestartPlayoutTest {
     assertThat(phone.playouts).map(TestPhone.Playout::segment).contains(firstWatched);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 90})
+  void shouldIgnoreAStepOfTheWallClockIfTheUptimeRulesOutAReboot(int stepS) {
+    phone.rebootDevice(3600 * SECOND_US);
+    phone.subscribeStream("live");
+    phone.setDutyLimits(TestPhone.NO_HEAD_DUTY);
+    startStream(2000);
+    stopEdgesAndPhone(4);
+    phone.wallClockErrorMs += 1000L * stepS;
+    phone.restartProcess();
+
+    int firstWatched = watchThroughOutage(false);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).contains(firstWatched);
+  }
+
   @Test
   void shouldLoseNoVideoToAWallClockThatSteppedDuringARebootIfAnEdgeAnswers() {
     startStream(2000);

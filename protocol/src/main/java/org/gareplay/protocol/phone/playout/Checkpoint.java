@@ -25,9 +25,6 @@ public final class Checkpoint {
   /** The absence that the durability promise covers. An older match may have ended. */
   private static final long MAX_ABSENCE_US = 60_000_000;
 
-  /** Exceeds a routine correction of the wall clock, and is shorter than any reboot. */
-  private static final long MAX_SKEW_US = 2_000_000;
-
   private final ContentStore store;
   private final ProtocolClock clock;
   private final RecordStore records;
@@ -79,7 +76,8 @@ public final class Checkpoint {
       List<SignedRecord> saved =
           reader.readList(body.length, in -> SignedRecord.parseRecord(in.readBlob()));
       long wallElapsedUs = 1000 * (wallClockMs.getAsLong() - reader.readInt64() - 1);
-      boolean rebooted = nowUs < savedAtUs || wallElapsedUs > nowUs - savedAtUs + MAX_SKEW_US;
+      // After a reboot, the whole uptime lies within the absence.
+      boolean rebooted = nowUs < savedAtUs || wallElapsedUs > nowUs;
       long elapsedUs = rebooted ? wallElapsedUs : nowUs - savedAtUs;
       if (elapsedUs >= 0 && elapsedUs <= maxElapsedUs) {
         saved.forEach(record -> records.acceptRecord(record, false));
