@@ -45,14 +45,23 @@ final class ClipCatalogue {
   private Directory directory = Directory.EMPTY;
   private long matchId;
   private long version;
+  private long videoEpoch;
 
   /** Returns a number that changes whenever a clip or a thumbnail may have changed. */
   synchronized long getVersion() {
     return version;
   }
 
-  synchronized long getMatchId() {
-    return matchId;
+  /** Returns a number that changes whenever all copies of video become invalid. */
+  synchronized long getVideoEpoch() {
+    return videoEpoch;
+  }
+
+  /** Drops the thumbnails, and invalidates the instant replays. */
+  synchronized void discardVideo() {
+    thumbnails.removeAllThumbnails();
+    videoEpoch++;
+    version++;
   }
 
   synchronized void applyDirectory(Directory newDirectory) {
@@ -166,7 +175,7 @@ final class ClipCatalogue {
       entriesByName.clear();
       unconfirmedNames.clear();
       entriesByRank.clear();
-      thumbnails.removeAllThumbnails();
+      discardVideo();
     }
   }
 }

@@ -192,5 +192,13 @@ final class FanSession implements PhoneListener {
   @Override
   public synchronized void onFailure(Failure newFailure) {
     failure = newFailure;
+    onKeyExpired();
+  }
+
+  @Override
+  public synchronized void onKeyExpired() {
+    downloads.closeAllClips();
+    catalogue.discardVideo();
+    directory.streams().forEach(entry -> live.discardStream(entry.name()));
   }
 }

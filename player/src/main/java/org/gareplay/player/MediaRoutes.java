@@ -142,9 +142,9 @@ final class MediaRoutes {
     return instantReplays.get(qualifyId(exchange.getPathText()));
   }
 
-  /** A restored match has the same stream ids, so a replay's key includes its match. */
+  /** No replay outlasts a revocation or its match, whose restore has the same stream ids. */
   private String qualifyId(String id) {
-    return catalogue.getMatchId() + "/" + id;
+    return catalogue.getVideoEpoch() + "/" + id;
   }
 
   /** Returns the replay's directory. */

@@ -30,6 +30,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.AfterEach;
@@ -283,6 +284,36 @@ class FanServerTest {
     assertThat(fetchText("/clips/goal/segments/1.m4s").statusCode()).isEqualTo(404);
     client.reportConfirmation("goal", true);
     assertThat(fetchText("/clips/goal/thumbnail.mp4").statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revokedPhoneDiscardsItsCopiesOfVideo(boolean towerConnected) throws Exception {
+    client.playSegments(segments, 0, 2);
+    String replayPath =
+        fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    String livePath = "/live/segments/" + fetchFirstSequence() + ".m4s";
+    var clip = client.publishClip(1, "goal", "Goal", false);
+    var segment = startClipRequest("/clips/goal/segments/1.m4s");
+    for (int index = 0; index < clip.getSegmentCount(); index++) {
+      client.deliverClipSegment(clip, index, segments.get(2));
+    }
+    assertThat(segment.get().statusCode()).isEqualTo(200);
+
+    if (towerConnected) {
+      client.reportFailure(PhoneListener.Failure.TICKET_REVOKED);
+    } else {
+      client.reportKeyExpiry();
+    }
+
+    for (String path : List.of(replayPath, livePath, "/clips/goal/thumbnail.mp4")) {
+      assertThat(fetchText(path).statusCode()).as(path).isEqualTo(404);
+    }
+    var repeated = startClipRequest("/clips/goal/segments/1.m4s");
+    while (client.requestedClips.size() < 2 && !repeated.isDone()) {
+      Thread.onSpinWait();
+    }
+    assertThat(client.requestedClips).containsExactly("goal", "goal");
   }
 
   @Test

@@ -162,6 +162,10 @@ final class ScriptedClient implements GaReplayClient {
     listener.onClipConfirmationChanged(clip, confirmed);
   }
 
+  void reportKeyExpiry() {
+    listener.onKeyExpired();
+  }
+
   void reportFailure(PhoneListener.Failure failure) {
     enrolled = false;
     listener.onFailure(failure);

@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PlayedSegment;
@@ -297,6 +298,12 @@ public final class ListenerQueue implements RenditionListener {
       state.remove(failure);
     }
     stateChanges.put(Failure.class, PhoneListener::onRejectionEnded);
+    scheduleDispatch();
+  }
+
+  @Override
+  public synchronized void onKeyExpired() {
+    stateChanges.put(ContentKey.class, PhoneListener::onKeyExpired);
     scheduleDispatch();
   }
 

@@ -98,6 +98,12 @@ public interface PhoneListener {
 
   default void onFailure(Failure failure) {}
 
+  /**
+   * Reports that the phone has missed a content key, as a revoked one without a tower link does.
+   * The app must discard its own copies of video. Playback resumes if the key arrives.
+   */
+  default void onKeyExpired() {}
+
   /** Reports that an edge has accepted the phone after a rejection. */
   default void onRejectionEnded() {}
 }

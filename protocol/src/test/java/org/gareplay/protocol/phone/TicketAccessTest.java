@@ -175,6 +175,9 @@ class TicketAccessTest {
       network.runFor(34 * SECOND_US);
     }
 
+    assertThat(uncovered.keyExpiryCount).isOne();
+    assertThat(member.keyExpiryCount).isZero();
+
     for (TestPhone phone : List.of(member, uncovered)) {
       phone.requestClip("goal");
       phone.requestSegments(1, 1);

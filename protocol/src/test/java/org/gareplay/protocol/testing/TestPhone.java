@@ -65,6 +65,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public final List<Directory> directories = new ArrayList<>();
   public final List<Failure> failures = new ArrayList<>();
   public final List<String> failedRequests = new ArrayList<>();
+  public int keyExpiryCount;
   public boolean acceptingRequestedVideo = true;
   public boolean checksOutcomeOrder = true;
 
@@ -417,6 +418,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   @Override
   public void onCatalogueChanged(ClipEntry clip) {
     catalogueChanges.add(clip);
+  }
+
+  @Override
+  public void onKeyExpired() {
+    keyExpiryCount++;
   }
 
   @Override

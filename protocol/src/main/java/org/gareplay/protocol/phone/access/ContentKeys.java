@@ -24,6 +24,9 @@ public final class ContentKeys {
   /** With a release 25 s after it, a revocation stops saved video within the promised 60 s. */
   private static final long GRANT_TIMEOUT_US = 1000 * KeySchedule.ACTIVATION_DELAY_MS + 5_000_000;
 
+  /** A valid phone that returns from an absence gets the key sooner. */
+  private static final long EXPIRY_REPORT_DELAY_US = 3_000_000;
+
   private static final long FIRST_RETRY_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 2;
 
   private final LocalTimer timer;
@@ -40,6 +43,7 @@ public final class ContentKeys {
   /** A phone that has not got the announced key by then may be revoked, and uses no older one. */
   private long expiryUs = Times.FOREVER_US;
 
+  private long reportedExpiryUs = Times.FOREVER_US;
   private long dueUs = Times.FOREVER_US;
   private long statusDueUs = Times.FOREVER_US;
   private long retryUs = FIRST_RETRY_US;
@@ -138,6 +142,17 @@ public final class ContentKeys {
       statusDueUs = timeUs + FIRST_RETRY_US + Times.drawDelayUs(random, FIRST_RETRY_US);
       timer.scheduleTimer(timeUs);
     }
+  }
+
+  /** Returns true once for each expiry that a grant has not ended in time. */
+  public boolean pollExpiry() {
+    if (ring.getNewestEpoch() == 0
+        || expiryUs == reportedExpiryUs
+        || timer.getNowUs() - expiryUs < EXPIRY_REPORT_DELAY_US) {
+      return false;
+    }
+    reportedExpiryUs = expiryUs;
+    return true;
   }
 
   /** Returns whether a phone without a tower link should ask through a neighbour. */

@@ -455,6 +455,9 @@ public final class Phone implements PhoneNode {
     if (edge.isConnected() && !ticketRejected && keys.pollStatusRequest()) {
       reporter.requestStatus();
     }
+    if (keys.pollExpiry()) {
+      listener.onKeyExpired();
+    }
     reporter.onTimer();
     if (edge.isConnected()) {
       records.lookUpUnconfirmedClips();
