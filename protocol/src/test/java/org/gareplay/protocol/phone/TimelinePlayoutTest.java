@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Camera pauses and lost links in a cluster with heads. */
 class TimelinePlayoutTest {
@@ -158,6 +159,19 @@ class TimelinePlayoutTest {
     network.runFor(SECOND_US / 3);
 
     assertThat(phone.directories).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Heads broadcast the directory only when it changes, or on request.")
+  void shouldSkipOnAPhoneThatCanOnlyListenSinceItsStart() {
+    startStream(2000);
+    TestPhone listener = network.addMember();
+    listener.towerConnected = false;
+    listener.transmitFilter = frame -> null;
+
+    network.streamSegments(5);
+
+    assertThat(listener.playouts).isNotEmpty();
   }
 
   @Test
