@@ -18,7 +18,9 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
   static final String TOKEN_COLUMN = "token";
 
   private static final Pattern TOTAL_LABEL =
-      Pattern.compile("(grand |sub-?)?totals?:?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(grand |sub-?|(block|row|stand) \\S+ )?totals?( (seats|tickets))?:?",
+          Pattern.CASE_INSENSITIVE);
 
   /** With fewer rows, a seat is too often the sum of the others by chance. */
   private static final int MIN_SUMMED_ROW_COUNT = 4;
@@ -85,7 +87,7 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
           int index = iterator.previousIndex();
           String label = labels.get(index);
           Spreadsheet.checkInput(
-              label.isEmpty()
+              label.isEmpty() || seats.size() == 1
                   || (index > 0 && label.equals(labels.get(index - 1)))
                   || (iterator.hasNext() && label.equals(labels.get(index + 1))),
               "the cell " + Spreadsheet.quoteCell(label) + " marks a total; delete the row");

@@ -152,6 +152,7 @@ class KeygenCommandTest {
         "block,row,seat/0,b,1/0,2,1/0,B,01|row 4: the same seat as row 2",
         "block,seat/0,1/0,2/0,3/0,4/0,10|row 6: the block and seat are the sums of the other rows",
         "name,block,seat/A,0,5/B,0,6/Total,0,2/C,0,7|row 4: the cell \"Total\" marks a total",
+        "name,block,seat/A,0,5/B,0,6/Total seats,0,2|row 4: the cell \"Total seats\" marks a total",
         "block,seat/0,1,extra|row 2: 3 cells, but the header has 2",
         "block,seat/0,1/0,\"2/0,3|row 3: invalid quoting"
       })
