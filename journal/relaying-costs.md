@@ -12,4 +12,15 @@ The campaign seeds predate the fixes for [recovery](bug-k4-late-recovery.md) of 
 | `stand.json` for 30 s, seed 201 | `played_mbps`; `motion_share` | 4.08; 1 | 4.08; 1 |
 
 Single seeds differ by far more, in both directions: 810081 fell from 2.2 to 0.3 Mbit/s, where a lone head with a slow downlink limits its zone.
-`arena.json` and `match-day.json` were not run.
+
+## Large venues
+
+1b9a51d0 and then e3ecb4e2, each under its own checks: seed 201, 200 ms segments, one deterministic run. Later fixes to recovery and to returning edges are not included.
+
+| Scenario | `played_mbps` | `motion_share` | `wait_p99_ms` | `tower_copies` | Longest of the failovers, ms | False takeovers |
+|---|---|---|---|---|---|---|
+| `stand.json` | 4.01, 4.01 | 1, 1 | 293, 297 | 0.22, 0.22 | None | 0, 3 |
+| `arena.json` | 4.03, 4.03 | 1, 1 | 490, 492 | 0.17, 0.16 | 497, 496 | 0, 3 |
+| `match-day.json` | 2.59, 2.59 | 0.9988, 0.9982 | 1,014, 1,044 | 0.46, 0.48 | 703, **1,484** | 138, 110 |
+
+On match day, 2 of 111 failovers are late. Whether the stricter clock or the protocol causes that is untraced.

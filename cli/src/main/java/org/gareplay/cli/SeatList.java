@@ -87,7 +87,8 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
           int index = iterator.previousIndex();
           String label = labels.get(index);
           Spreadsheet.checkInput(
-              label.isEmpty() || seats.size() == 1
+              label.isEmpty()
+                  || seats.size() == 1
                   || (index > 0 && label.equals(labels.get(index - 1)))
                   || (iterator.hasNext() && label.equals(labels.get(index + 1))),
               "the cell " + Spreadsheet.quoteCell(label) + " marks a total; delete the row");
