@@ -28,7 +28,10 @@ import java.util.stream.Stream;
 /** A {@link Disk} in a directory that only one process at a time, and only its owner, may use. */
 public final class FileDisk implements Disk {
   private static final String LOCK_FILE = "lock";
-  private static final int SYNC_THREAD_COUNT = 16;
+
+  /** Few, because a disk that shares its time lengthens each call, which would pass for a stall. */
+  private static final int SYNC_THREAD_COUNT = 4;
+
   private static final int REWRITE_CHUNK_BYTES = 1 << 20;
 
   private interface FileOperation<T> {
