@@ -19,3 +19,4 @@
 Let every disk, spools included, return to a copy from time T, and every process restart. All inputs then equal those after a power loss at T, in which
 nothing was lost and the match must continue. A program decides alike on equal inputs. Wall clocks do not help, because a power loss can last any time.
 `CommitReceiptTest.shouldRefuseToContinueAfterEveryDiskIsReverted` is expected to fail.
+The same holds for a command after the last publisher has stopped: edges and the operator's commands store nothing, and giving them a disk was not attempted.
