@@ -83,19 +83,33 @@ class ServerFaultSimulationTest extends SimulationFixture {
   }
 
   @Test
-  void oldDiskOfTheOnlyReplica_losesPublishedSegments() throws IOException {
-    Scenario scenario =
-        createSmallScenario(
-            "origin.replicas=1",
-            "layout.0.phones=3",
-            "events=[{'at_s':8.5,'duration_s':1,'action':'crash','disk_age_s':5,'target':{'role':'origin'}},{'at_s':0,'duration_s':12,'action':'crash','recover':true},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'edge'}},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'camera'}}]");
-
-    Simulation.runSimulation(scenario, outputDirectory, 1);
+  void oldDiskOfTheOnlyReplicaWithoutAnyWitness_losesPublishedSegments() throws IOException {
+    runWithOldDisk("");
 
     assertThat(readEvents(HistoryEvent.Fetched.class))
         .extracting(HistoryEvent.Fetched::segment)
         .contains(0)
         .doesNotContain(2);
+  }
+
+  @Test
+  void oldDiskOfTheOnlyReplica_isRefusedBecauseOfARestartedCamerasReceipt() throws IOException {
+    runWithOldDisk("'duration_s':1,");
+
+    assertThat(readEvents(HistoryEvent.Fetched.class)).isEmpty();
+    assertThat(readEvents(HistoryEvent.Published.class))
+        .isNotEmpty()
+        .allMatch(published -> published.timeUs() < 8_500_000);
+  }
+
+  private void runWithOldDisk(String cameraCrashFields) throws IOException {
+    Scenario scenario =
+        createSmallScenario(
+            "origin.replicas=1",
+            "layout.0.phones=3",
+            "events=[{'at_s':8.5,'duration_s':1,'action':'crash','disk_age_s':5,'target':{'role':'origin'}},{'at_s':0,'duration_s':12,'action':'crash','recover':true},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'edge'}},{'at_s':8.5,%s'action':'crash','target':{'role':'camera'}}]"
+                .formatted(cameraCrashFields));
+    Simulation.runSimulation(scenario, outputDirectory, 1);
   }
 
   @ParameterizedTest
