@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
@@ -89,5 +90,32 @@ class ReplacementSupplyTest {
     network.runFor(SECOND_US);
 
     assertThat(successor.getTowerVideoBytes()).isGreaterThan(network.sumTowerVideoBytes() / 15);
+  }
+
+  @Test
+  void shouldDismissSurplusDeputiesOnceOneOfThemHoldsTheLease() {
+    network.startLiveSegment();
+    network.phones.forEach(
+        phone -> phone.receiveFilter = frame -> !(frame.body() instanceof FrameBody.LeaseReport));
+    heads.get(0).transmitFilter = frame -> null;
+    network.runUntil(() -> network.listHeads().size() > 6, SECOND_US);
+
+    network.runUntil(() -> network.listHeads().size() == 5, SECOND_US / 2);
+  }
+
+  @Test
+  void shouldDiscardQueueOfDismissedHeadWithoutReceiver() {
+    TestPhone head = heads.get(0);
+    head.receiveFilter = frame -> false;
+    network.runFor(SECOND_US / 2);
+    network.origin.publishSegment(
+        network.origin.captureSegment(TestOrigin.LIVE_ID, 400_000, false));
+    network.runUntil(() -> head.getTowerVideoBytes() > 0, SECOND_US / 10);
+    head.receiveTowerMessage(0, new DownlinkMessage.Dismissal().toBytes());
+    head.towerConnected = false;
+    head.clearTraffic();
+    network.runFor(SECOND_US / 2);
+
+    assertThat(head.listBroadcasts(FrameBody.Data.class)).isEmpty();
   }
 }

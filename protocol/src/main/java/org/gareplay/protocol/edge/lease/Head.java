@@ -25,6 +25,9 @@ public final class Head {
   /** Whether it was a downloader at the cluster's previous edge. */
   final boolean adopted;
 
+  /** Whether it already transmitted as a deputy when it got the lease. */
+  boolean promoted;
+
   /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
   public boolean supplied;
 

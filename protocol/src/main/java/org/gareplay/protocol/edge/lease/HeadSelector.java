@@ -203,9 +203,12 @@ final class HeadSelector {
     }
     Candidate holder = lease.getHolder().candidate;
     long sinceUs = substitute.getDutySinceUs();
-    // A deputy bridges the time until a new holder's stripes arrive.
+    // A deputy bridges the time until a new holder's stripes arrive. Beside one that took over with
+    // it, it would only overfill the turn and collide.
     boolean bridging =
-        substitute.getDuty() == Duty.DEPUTY && holder.getDutySinceUs() > sinceUs - LIMIT_US;
+        substitute.getDuty() == Duty.DEPUTY
+            && !lease.getHolder().promoted
+            && holder.getDutySinceUs() > sinceUs - LIMIT_US;
     boolean served = holder.getServedAtUs() > sinceUs + (bridging ? LIMIT_US : 0);
     // A former holder stops by itself when it hears its successor.
     boolean relieved =

@@ -80,8 +80,10 @@ final class LeaseTable {
     assert findLease(phoneId) == null : "phone " + phoneId + " already holds a lease";
     leases.forEach(other -> other.substitutes.remove(candidate));
     substitutes.onPromotion(nowUs, candidate, lease.getPredecessorServedAtUs());
+    boolean promoted = candidate.getDuty() == Duty.DEPUTY;
     pool.setDuty(nowUs, candidate, Duty.HEAD);
     lease.grantTo(new Head(candidate, nowUs, adopted));
+    lease.getHolder().promoted = promoted;
     heads.add(lease.getHolder());
     counters.increment("head_appointments");
     host.onHeadAppointed(phoneId);

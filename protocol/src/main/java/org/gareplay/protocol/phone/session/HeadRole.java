@@ -181,8 +181,10 @@ public final class HeadRole {
   }
 
   public void onDismissed() {
-    if (duty == Duty.DEPUTY) {
-      relay.discardQueue(); // It holds only recoded frames, and they would renew the lease.
+    // A deputy's frames would renew the lease. A phone without a receiver senses no carrier, so its
+    // frames would collide with its successor's.
+    if (duty == Duty.DEPUTY || watcher.getSilenceUs() > SILENCE_US) {
+      relay.discardQueue();
     }
     assignment = null;
     watcher.clear();
