@@ -16,8 +16,8 @@ Test, expected to fail: `FormatChangeTest.shouldSkipShorterSegmentsByTheirDeadli
 **After 12 hours** without a record (open), a phone stops skipping. A change to longer segments must pass every number that a silent phone may have skipped, so one of the two
 needs a limit. Test, expected to fail: `FormatChangeTest.shouldSkipOnScheduleAfterTwelveHoursWithoutAnyRecord`.
 
-**A phone that can only listen** from its start (open; campaign seed 811523) cannot ask for the directory, and so verifies nothing. Having edges broadcast the directory every 2 s
-removed that seed's 15 violations and passed the phones' and edges' tests. It was not kept: it changes the draws of every simulation, and neither those tests nor its airtime in a full bowl could be run in time.
-Test, expected to fail: `TimelinePlayoutTest.shouldSkipOnAPhoneThatCanOnlyListenSinceItsStart`.
+**A phone that can only listen** from its start (fixed; campaign seed 811523) could not ask for the directory, and so verified nothing. Edges now have it and one rotation broadcast every 2 s, which
+removed that seed's 15 violations. Test: `TimelinePlayoutTest.shouldSkipOnAPhoneThatCanOnlyListenSinceItsStart`. Its airtime in a full bowl was not measured.
+After n rotations, such a phone waits up to 4n s.
 
 A backlog that was published just before the phone learned the time passes with a tower link (`RestartPlayoutTest`). It was not tried without one.

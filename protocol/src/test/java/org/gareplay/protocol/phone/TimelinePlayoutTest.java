@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Camera pauses and lost links in a cluster with heads. */
 class TimelinePlayoutTest {
@@ -162,7 +161,6 @@ class TimelinePlayoutTest {
   }
 
   @Test
-  @ExpectedToFail("Heads broadcast the directory only when it changes, or on request.")
   void shouldSkipOnAPhoneThatCanOnlyListenSinceItsStart() {
     startStream(2000);
     TestPhone listener = network.addMember();
@@ -172,6 +170,12 @@ class TimelinePlayoutTest {
     network.streamSegments(5);
 
     assertThat(listener.playouts).isNotEmpty();
+  }
+
+  @Test
+  void shouldSkipOnAPhoneThatCanOnlyListenAndStartsAfterARotation() {
+    network.origin.publishRotation();
+    shouldSkipOnAPhoneThatCanOnlyListenSinceItsStart();
   }
 
   @Test

@@ -116,6 +116,7 @@ public final class ContentCatalogue {
   private Directory directory = Directory.EMPTY;
   private final TimelineMonitor timelines = new TimelineMonitor();
   private long contentBytes;
+  private int takenRotationCount;
 
   public ContentCatalogue(EdgeHost host, ContentEngine engine) {
     this.host = host;
@@ -302,6 +303,11 @@ public final class ContentCatalogue {
    */
   public @Nullable SignedRecord pollRenewedEntry() {
     return renewedEntries.poll();
+  }
+
+  /** Returns the rotations in turn, or null if there are none. */
+  public @Nullable SignedRecord takeNextRotation() {
+    return rotations.isEmpty() ? null : rotations.get(takenRotationCount++ % rotations.size());
   }
 
   private boolean addManifest(Manifest manifest, SignedRecord record) {

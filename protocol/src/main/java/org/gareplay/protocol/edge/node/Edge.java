@@ -34,6 +34,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -56,6 +57,9 @@ public final class Edge implements EdgeNode {
   /** A timer this late means that the edge was paused, and not that its heads stopped. */
   private static final long STALL_US = 50_000;
 
+  /** A phone that can only listen cannot ask for the directory, and verifies nothing without it. */
+  private static final long DIRECTORY_INTERVAL_US = 2_000_000;
+
   private static final int MESSAGES_PER_SECOND = 200;
 
   private final int edgeId;
@@ -75,6 +79,7 @@ public final class Edge implements EdgeNode {
   private final PlaybackLedger ledger = new PlaybackLedger();
 
   private long nextTickUs;
+  private long directoryDueUs;
 
   private long reviewedAtUs = Times.NEVER_US;
 
@@ -384,13 +389,26 @@ public final class Edge implements EdgeNode {
         downlink.takeSentBytes(),
         sector.listMeasuringHeads(),
         sector.getServedShare());
+    repeatRecords(nowUs);
+    scheduler.stripeVideo(nowUs);
+    directDownloads.setMinWindowBytes(scheduler.getWindowBytes());
+    directDownloads.serveRequests(nowUs, tower.isCongested());
+  }
+
+  private void repeatRecords(long nowUs) {
+    SignedRecord directory = catalogue.findRecord(new RecordKey(RecordKey.Kind.DIRECTORY, -1));
+    if (directory != null && nowUs >= directoryDueUs) {
+      directoryDueUs = nowUs + DIRECTORY_INTERVAL_US;
+      SignedRecord rotation = catalogue.takeNextRotation();
+      if (rotation != null) {
+        scheduler.onRecord(nowUs, rotation);
+      }
+      scheduler.onRecord(nowUs, directory);
+    }
     SignedRecord renewed = catalogue.pollRenewedEntry();
     if (renewed != null) {
       scheduler.onRecord(nowUs, renewed);
     }
-    scheduler.stripeVideo(nowUs);
-    directDownloads.setMinWindowBytes(scheduler.getWindowBytes());
-    directDownloads.serveRequests(nowUs, tower.isCongested());
   }
 
   @Override
