@@ -203,12 +203,13 @@ final class HeadSelector {
     }
     Candidate holder = lease.getHolder().candidate;
     long sinceUs = substitute.getDutySinceUs();
-    // A deputy bridges the time until a new holder's stripes arrive. Beside one that took over with
-    // it, it would only overfill the turn and collide.
+    // Beside a deputy that got the lease, another only overfills the turn and collides. One that is
+    // unheard since stays, so that its loss is noticed.
+    boolean surplus =
+        lease.getHolder().promoted && substitute.getWitnessedAtUs() > holder.getDutySinceUs();
+    // A deputy bridges the time until a new holder's stripes arrive.
     boolean bridging =
-        substitute.getDuty() == Duty.DEPUTY
-            && !lease.getHolder().promoted
-            && holder.getDutySinceUs() > sinceUs - LIMIT_US;
+        substitute.getDuty() == Duty.DEPUTY && !surplus && holder.getDutySinceUs() > sinceUs - LIMIT_US;
     boolean served = holder.getServedAtUs() > sinceUs + (bridging ? LIMIT_US : 0);
     // A former holder stops by itself when it hears its successor.
     boolean relieved =
