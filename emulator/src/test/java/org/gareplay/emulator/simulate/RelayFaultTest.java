@@ -3,9 +3,11 @@ package org.gareplay.emulator.simulate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.gareplay.emulator.campaign.ScenarioGenerator;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -123,6 +125,30 @@ class RelayFaultTest extends SimulationFixture {
             "tower={'sectors':6,'downloader_limit':200,'delay_ms':[40,200]}",
             "streams=[{'name':'live','segment_ms':200,'mbps':0.8}]",
             "events=[{'at_s':4.6,'action':'crash','target':{'role':'head','count':1}}]"));
+  }
+
+  @Test
+  @ExpectedToFail("Heads without a receiver sense no carrier, and collide with their deputies")
+  void headsThatLoseTheirReceiversInTurn_costNoOtherPhoneASegment() throws IOException {
+    String fault = "'action':'cut','links':['radio_rx'],'target':{'role':'head','count':5}";
+    for (int seed = 1; seed <= 6; seed++) {
+      runSampledScenario(
+          readScenario(
+              "cluster",
+              "seed=" + seed,
+              "duration_s=14",
+              "warmup_s=4",
+              "phones.loss=[0.1,0.3]",
+              "streams.0.segment_ms=200",
+              "events=[{'at_s':5.6,%1$s},{'at_s':6.6,%1$s},{'at_s':7.6,%1$s}]".formatted(fault)));
+      List<Integer> faultyPhones =
+          readEvents(HistoryEvent.Fault.class).stream()
+              .flatMap(event -> event.phones().stream())
+              .toList();
+      assertThat(readEvents(HistoryEvent.Played.class))
+          .filteredOn(played -> played.outcome() == Outcome.SKIPPED && played.timeUs() > 6_000_000)
+          .allMatch(played -> faultyPhones.contains(played.phone()));
+    }
   }
 
   private Report blockThreeDownlinks() throws IOException {

@@ -209,7 +209,9 @@ final class HeadSelector {
         lease.getHolder().promoted && substitute.getWitnessedAtUs() > holder.getDutySinceUs();
     // A deputy bridges the time until a new holder's stripes arrive.
     boolean bridging =
-        substitute.getDuty() == Duty.DEPUTY && !surplus && holder.getDutySinceUs() > sinceUs - LIMIT_US;
+        substitute.getDuty() == Duty.DEPUTY
+            && !surplus
+            && holder.getDutySinceUs() > sinceUs - LIMIT_US;
     boolean served = holder.getServedAtUs() > sinceUs + (bridging ? LIMIT_US : 0);
     // A former holder stops by itself when it hears its successor.
     boolean relieved =
