@@ -6,4 +6,4 @@
 - **Fix:** `Executable` starts the command once, unconfined and on zeros, and reads the innermost process's executable, arguments, environment and libraries from `/proc`.
   The sandbox runs exactly that. The directories of `LD_LIBRARY_PATH` are no longer readable as a whole.
 - **Test:** `SandboxTest.confinesWhatAWrapperScriptRuns`, and the same tests with conda-forge's ffmpeg 9.
-- **Cost:** One more process at the first upload. A wrapper that starts a container still gets 501, and a changed wrapper needs a restart of the origin.
+- **Cost:** One more process at the first upload. A wrapper that starts a container still gets 501, and a changed wrapper counts only after a restart, or once a file of its former program is gone.

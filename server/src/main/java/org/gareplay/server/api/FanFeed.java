@@ -36,8 +36,8 @@ final class FanFeed {
   private static final Duration APPROVAL_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration MAX_DURATION = Duration.ofMinutes(15);
 
-  /** After this long, a reachable peer that fails to send its copies no longer delays the feed. */
-  private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(10);
+  /** After this many attempts, a reachable peer that sends no copies no longer delays the feed. */
+  private static final int MAX_COMPLETE_COLLECTION_COUNT = 4;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
@@ -333,14 +333,14 @@ final class FanFeed {
 
   /** Waits through any outage. Returns null if the feed has moved or ended, or is cancelled. */
   private @Nullable List<StoredRecording> collectEarlierRecordings() {
-    long deadlineNs = System.nanoTime() + COLLECTION_TIMEOUT.toNanos();
+    int attemptCount = 0;
     for (; !cancelled; LockSupport.parkNanos(RETRY_INTERVAL.toNanos())) {
       try {
         if (!host.isCurrentHost(name)) {
           return null;
         }
         if (!host.isRecovering(name)) {
-          replicator.collectRecordings(name, System.nanoTime() - deadlineNs < 0);
+          replicator.collectRecordings(name, attemptCount++ < MAX_COMPLETE_COLLECTION_COUNT);
           List<StoredRecording> earlier = host.listAbandonedRecordings(name);
           // Otherwise the list may have the recording that a later host is transcoding.
           return host.isCurrentHost(name) ? earlier : null;

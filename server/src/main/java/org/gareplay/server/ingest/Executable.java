@@ -49,6 +49,11 @@ record Executable(
     }
   }
 
+  /** Returns false once an upgrade has removed one of the program's files. */
+  boolean isInstalled() {
+    return mappedFiles.stream().map(Path::of).allMatch(Files::exists);
+  }
+
   private static @Nullable Executable findInnermost(ProcessHandle process) throws IOException {
     for (ProcessHandle child : process.children().toList()) {
       Executable inner = findInnermost(child);

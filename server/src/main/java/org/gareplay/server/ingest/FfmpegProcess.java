@@ -168,7 +168,7 @@ final class FfmpegProcess implements AutoCloseable {
       return Optional.empty();
     }
     Optional<Executable> known = EXECUTABLES.get(program);
-    if (known != null) {
+    if (known != null && known.stream().allMatch(Executable::isInstalled)) {
       return known;
     }
     checkVersion(program);

@@ -3,6 +3,7 @@ package org.gareplay.server.origin;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.gareplay.protocol.access.TicketRegistry;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.ClientTransport.Client;
@@ -193,11 +194,13 @@ public final class Origin {
     return time.getNowMs();
   }
 
-  /** Returns whether a stop of {@code stream} has ended within the latest {@code durationMs}. */
+  /** Returns whether {@code stream} is stopped, or was within the latest {@code durationMs}. */
   public boolean wasStoppedWithin(String stream, long durationMs) {
-    return state
-        .getStreamHistory()
-        .wasStopped(stream, time.getNowMs() - durationMs, Long.MAX_VALUE);
+    Directory.Entry entry = state.getDirectory().findStream(stream);
+    return (entry != null && entry.stopped())
+        || state
+            .getStreamHistory()
+            .wasStopped(stream, time.getNowMs() - durationMs, Long.MAX_VALUE);
   }
 
   /** Returns an unused stream id for {@link Upload#createCommands}. */

@@ -78,6 +78,11 @@ class SandboxTest {
 
     assertThat(runConfinedProbe(wrapper, "file:" + video)).isNull();
     assertThat(runConfinedProbe(wrapper, video.toString())).contains("Permission denied");
+
+    Files.move(program, directory.resolve("upgraded ffprobe"));
+    Files.writeString(
+        wrapper, Files.readString(wrapper).replace("real ffprobe", "upgraded ffprobe"));
+    assertThat(runConfinedProbe(wrapper, "file:" + video)).isNull();
   }
 
   private static String runConfinedProbe(Path program, String url) throws IOException {
