@@ -56,6 +56,7 @@ final class BlobStore {
   private @Nullable BlobId requiredBlob;
 
   private long nextRetryUs;
+  private int unsyncedRepairCount;
 
   BlobStore(ReplicaContext context, LogStore store, PeerMonitor peers) {
     this.context = context;
@@ -160,7 +161,10 @@ final class BlobStore {
         timeoutCounts.remove(replicaId);
       }
       files.writeFile(id, file);
-      if (!endRepair(id)) {
+      if (endRepair(id)) {
+        unsyncedRepairCount++;
+        context.runAfterSync(() -> unsyncedRepairCount--);
+      } else {
         stageBlob(id);
       }
     }
@@ -261,9 +265,13 @@ final class BlobStore {
     return !missingBlobs.isEmpty();
   }
 
-  /** Returns whether every blob is here, except those that both peers have said they lack. */
+  /**
+   * Returns whether every blob is durable here, except those that both peers have said they lack.
+   */
   boolean isRepaired() {
-    return !isFetching() && unavailableBlobs.stream().allMatch(this::isAbsentEverywhere);
+    return !isFetching()
+        && unsyncedRepairCount == 0
+        && unavailableBlobs.stream().allMatch(this::isAbsentEverywhere);
   }
 
   private boolean isAbsentEverywhere(BlobId id) {
@@ -271,7 +279,7 @@ final class BlobStore {
   }
 
   int getMissingCount() {
-    return missingBlobs.size() + unavailableBlobs.size();
+    return missingBlobs.size() + unavailableBlobs.size() + unsyncedRepairCount;
   }
 
   private boolean hasSpaceFor(BlobId id) {

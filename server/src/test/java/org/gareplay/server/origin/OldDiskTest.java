@@ -163,6 +163,24 @@ class OldDiskTest {
   }
 
   @Test
+  void shouldNotCatchUpBeforeTheCopiedFilesAreDurable() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(7000);
+      int wipedId = (cluster.getLeaderId() + 1) % 3;
+      List<String> files = cluster.listSegmentFiles(wipedId);
+      cluster.replaceDisk(wipedId, new SimulatedDisk());
+      cluster.nodes.get(wipedId).fsyncUs = 100_000;
+      cluster.startNode(wipedId);
+      while (cluster.getRole(wipedId) != Role.FOLLOWER) {
+        cluster.runNextEvent();
+      }
+      cluster.nodes.get(wipedId).disk.cutPower();
+
+      assertThat(cluster.listSegmentFiles(wipedId)).containsAll(files);
+    }
+  }
+
+  @Test
   void shouldRejoinWithinOneHeartbeatWhileBothPeersRun() {
     try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
       cluster.advanceMs(3000);
