@@ -9,6 +9,6 @@ Phones drop their records, cached segments, catalogue and playout position, and 
 
 Appending that entry in `match restore` itself was rejected unbuilt: a peer that was not emptied could hold another entry with the same index and term.
 
-**Test.** `IncarnationTest`, `RestoredMatchTest` and `LifecycleTest`.
+**Test.** `IncarnationTest`, `RestoredMatchTest` and `LifecycleTest`, whose four seeds all fail against 1b9a51d0's classes.
 
 **Cost.** Log entries and messages between servers have version 4. A restore ends all pending requests of phones.
