@@ -46,6 +46,23 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
+  void smallClusterWithSlowDownlinks_recoversWithin30sBesideLiveVideo() throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "cluster",
+                "duration_s=54",
+                "layout.0.phones=8",
+                "phones.downlink_mbps=2.5",
+                "tower.downloader_limit=5",
+                "streams.0.segment_ms=200",
+                "streams.0.renditions_mbps=[0.8,0.4]",
+                "events=[{'at_s':3,'duration_s':18,'action':'crash','recover':true,'target':{'role':'member','count':6}}]"));
+
+    assertThat(report.getMotionShareFrom(24)).isGreaterThan(0.99);
+  }
+
+  @Test
   void forgedFeedback_keepsTheRendition() throws IOException {
     Report report =
         runScenario(

@@ -52,6 +52,12 @@ final class LoadPlanner {
   /** Below this margin, top-ups have failed to replace feedback even under spatial reuse. */
   private static final double MIN_TOPPED_UP_MARGIN = 0.5;
 
+  /** Smaller blocks have downloader slots for only a few heads, which leave phones unreached. */
+  private static final int MAX_SPARSE_PHONE_COUNT = 40;
+
+  /** The share at which phones may ask members although they hear heads. */
+  private static final int MIN_SPARSE_CONTENTION_PERCENT = 30;
+
   /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
   private static final double SPARE_TOWER_SHARE = 0.5;
 
@@ -91,11 +97,13 @@ final class LoadPlanner {
     }
     double kbps = Math.max(1, live.kbps());
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
+    // Phones that miss in sparse blocks hear no head, so they need members and not more frames.
+    boolean sparse = !shared && getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
     // While layers are shed, more redundancy would only delay the key layers. It also takes the
     // airtime that the rendition has left to saved video.
     double minMargin = Math.max(MIN_PROTECTED_MARGIN, replayShare / MAX_REPLAY_SHARE);
     double margin =
-        Allocation.isAnyShed(live.allocations())
+        sparse || Allocation.isAnyShed(live.allocations())
             ? 1
             : Math.max(minMargin, previous.controller().margin());
     // Frames beyond the airtime would only queue, and delay the following segments.
@@ -111,6 +119,9 @@ final class LoadPlanner {
     int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
     boolean toppedUp = previous.hasSpatialReuse() && margin >= MIN_TOPPED_UP_MARGIN;
     contentionPercent = Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
+    if (sparse && previous.controller().margin() < MIN_TOPPED_UP_MARGIN) {
+      contentionPercent = Math.max(MIN_SPARSE_CONTENTION_PERCENT, contentionPercent);
+    }
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     // Replays displace the optional frames, so only the tower's symbols can span windows.
     boolean windowsSupplied =
@@ -137,6 +148,14 @@ final class LoadPlanner {
         // After misses, the idle turns are of more use to repair and member relays.
         (1 - contentionPercent / 200.0) * previous.controller().margin(),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
+  }
+
+  private static double getMeanPhoneCount(ZoneSchedule zone) {
+    return zone.blocks().stream()
+        .mapToInt(ZoneSchedule.Block::phoneCount)
+        .filter(count -> count > 0)
+        .average()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Returns the bitrate of frames that the heads can transmit in all slots together. */

@@ -245,6 +245,7 @@ final class Sector {
                   Math.min(
                       DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
                       getDownloaderShare(entry.getKey()) / 2));
+      headCount += entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount) ? 1 : 0;
       entry.getValue().leases.setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()));
       entry.getValue().updateHeads(nowUs, headCount);
     }

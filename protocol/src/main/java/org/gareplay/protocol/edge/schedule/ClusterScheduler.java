@@ -22,6 +22,7 @@ import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -47,6 +48,9 @@ public final class ClusterScheduler {
 
   /** Recovery is queued this far ahead, so that heads interleave it over many bursts of loss. */
   private static final long RECOVERY_HORIZON_US = 350_000;
+
+  /** A cluster with up to this many heads has few downloader slots, and few downlinks. */
+  private static final int MAX_FEW_HEAD_COUNT = 2;
 
   /** Replays pause while heads report this much queue beyond a cycle. */
   private static final long MAX_REPLAY_QUEUE_US = 350_000;
@@ -82,6 +86,7 @@ public final class ClusterScheduler {
 
   private boolean demandChanged;
   private boolean remoteGroup;
+  private long furtherDownlinkUntilUs = Times.NEVER_US;
   private int topUpSlotCount;
 
   /** Null while a starting edge has no schedule. */
@@ -422,7 +427,7 @@ public final class ClusterScheduler {
         item.symbolCount(),
         recovery,
         backlogged
-            && current.zone().load().spare().contentionPercent() > 0
+            && hasSpareAirtime()
             && nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US,
         current,
         cached ? holders : null);
@@ -434,6 +439,23 @@ public final class ClusterScheduler {
   double getSpareKbps() {
     return (part == null ? 0 : sector.getAllowanceKbps(part) - part.getSupplyKbps())
         - remoteSupply.getSuppliedKbps();
+  }
+
+  /**
+   * Returns whether a recovery needs a head beyond {@code headCount}, because theirs are few and
+   * slow. That slot then serves all of the cluster's phones, where a direct download serves one.
+   */
+  public boolean needsFurtherDownlink(long nowUs, int headCount) {
+    boolean needed =
+        nowUs < furtherDownlinkUntilUs
+            || (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
+                && part != null
+                && part.zone().load().towerDemand() > 1
+                && hasSpareAirtime());
+    if (needed && replays.hasRecovery(nowUs)) {
+      furtherDownlinkUntilUs = nowUs + 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
+    }
+    return headCount <= MAX_FEW_HEAD_COUNT && nowUs < furtherDownlinkUntilUs;
   }
 
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */
@@ -468,6 +490,32 @@ public final class ClusterScheduler {
         remoteSupply.onLiveRequest(nowUs, session, segment);
       }
     }
+  }
+
+  /**
+   * Has a small cluster's heads broadcast the live symbols for which a phone has no downloader
+   * slot. They hold slots anyway, and may have missed its feedback or lack the same symbols.
+   */
+  public void onRefusedRequest(long nowUs, Session session, UplinkMessage.SymbolRequest request) {
+    if (!hasSpareAirtime() || leases.getHeads().size() > MAX_FEW_HEAD_COUNT) {
+      return;
+    }
+    List<Integer> deficits = new ArrayList<>(Collections.nCopies(Manifest.MAX_GENERATION_COUNT, 0));
+    for (Deficit deficit : request.deficits()) {
+      ContentCatalogue.Entry entry =
+          catalogue.loadGeneration(nowUs, request.segment(), deficit.generationId());
+      if (entry != null) {
+        deficits.set(entry.info.index(), Math.min(Part.WHOLE, deficit.symbolCount()));
+      }
+    }
+    replays.addRequest(
+        nowUs,
+        session.phoneId,
+        new UplinkMessage.StripeRequest(new Part(request.segment(), deficits), 0));
+  }
+
+  private boolean hasSpareAirtime() {
+    return part != null && part.zone().load().spare().contentionPercent() > 0;
   }
 
   /**

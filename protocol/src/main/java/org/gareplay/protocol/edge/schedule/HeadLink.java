@@ -169,6 +169,12 @@ final class HeadLink {
     return getStartUs(nowUs, turns.get(0).lengthUs() / 2, 0) < nowUs + getJitterUs() + horizonUs;
   }
 
+  /** Returns what its downlink can carry within {@code horizonUs} beyond its bookings. */
+  double getFreeBytes(long nowUs, long horizonUs, double typicalKbps) {
+    long freeUs = nowUs + horizonUs - Math.max(nowUs, downlinkFreeAtUs);
+    return freeUs > 0 ? freeUs * getKbps(typicalKbps) / 8000 : 0;
+  }
+
   /** Returns whether its downlink will have carried all bookings within {@code horizonUs}. */
   boolean hasFreeDownlink(long nowUs, long horizonUs) {
     return downlinkFreeAtUs < nowUs + horizonUs;

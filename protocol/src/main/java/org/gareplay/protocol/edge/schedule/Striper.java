@@ -38,6 +38,9 @@ final class Striper {
   /** A transmission is delayed by at most this to give a new head its share. */
   private static final long MAX_DEFICIT_DELAY_US = 200_000;
 
+  /** Saved video fills a downlink this far ahead, because live video would wait behind it. */
+  private static final long MAX_REPLAY_LEAD_US = 150_000;
+
   private static final class SentShare {
     final Head head;
     final long sentAtUs;
@@ -96,7 +99,7 @@ final class Striper {
       List<HeadLink> holders = new ArrayList<>(senders);
       holders.removeIf(link -> !share.holders().test(link.head));
       boolean expired = isExpired(nowUs, share, holders);
-      int fittingCount = countFittingSymbols(share, part, senders);
+      int fittingCount = countFittingSymbols(nowUs, share, part, senders);
       if (!expired
           && !share.symbols().isEmpty()
           && (fittingCount == 0
@@ -147,14 +150,18 @@ final class Striper {
         return share;
       }
     }
-    return pending.get(0);
+    return pending.stream()
+        .filter(share -> share.purpose() == Share.Purpose.LIVE)
+        .findFirst()
+        .orElse(pending.get(0));
   }
 
   private static boolean isExpired(long nowUs, Share share, List<HeadLink> holders) {
     if (holders.isEmpty()) {
       return true;
     }
-    long ageUs = nowUs - share.createdAtUs();
+    // Saved video yields to live video, and the part that was sent is of no use without the rest.
+    long ageUs = (nowUs - share.createdAtUs()) / (share.purpose() == Share.Purpose.REPLAY ? 3 : 1);
     long lagUs = (long) Quantiles.getMedian(holders, link -> link.head.getQueueDelayUs(nowUs), 0);
     if (share.isLiveKeyLayer()) {
       // The first key layer of a long segment has until the end of the capture too.
@@ -344,11 +351,21 @@ final class Striper {
   }
 
   /** Returns how many symbols of {@code share} fit the window, rounded up to whole aggregates. */
-  private int countFittingSymbols(Share share, ClusterPart part, List<HeadLink> senders) {
+  private int countFittingSymbols(
+      long nowUs, Share share, ClusterPart part, List<HeadLink> senders) {
     // A stalled or lost head is no sender, and must not hold up the others.
     long freeBytes =
         window.getLimitBytes()
             - window.countUnconfirmedBytes(session -> containsSession(senders, session));
+    if (share.purpose() == Share.Purpose.REPLAY) {
+      double typicalKbps = links.getTypicalKbps();
+      double linkBytes =
+          senders.stream()
+              .filter(link -> link.head.supplied)
+              .mapToDouble(link -> link.getFreeBytes(nowUs, MAX_REPLAY_LEAD_US, typicalKbps))
+              .sum();
+      freeBytes = Math.min(freeBytes, (long) linkBytes);
+    }
     int aggregation = part.radio().getAggregation();
     double aggregateBytes = aggregation * share.entry().info.getSymbolBytes();
     return aggregation * (int) Math.ceil(Math.max(0, freeBytes) / aggregateBytes);

@@ -104,6 +104,18 @@ class RateControlTest {
   }
 
   @Test
+  void shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks() {
+    venue.samples =
+        block -> Collections.nCopies(10, SyntheticVenue.createSample(0.1, false, true, false));
+
+    venue.runFor(2 * SETTLED_US);
+
+    Load load = venue.getSchedule().getZone(0).load();
+    assertThat(load.redundancy()).isLessThan(12);
+    assertThat(load.spare().contentionPercent()).isGreaterThanOrEqualTo(30);
+  }
+
+  @Test
   void shouldNotDoubleRedundancyWhileCrowdWaitsForSavedVideo() {
     venue.setMisses(0.5);
     venue.runFor(2 * SETTLED_US);
