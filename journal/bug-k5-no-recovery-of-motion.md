@@ -1,9 +1,15 @@
-# Scattered phones keep missing segments after all faults end (open)
+# Scattered phones keep missing segments after all faults end (partly open)
 
 - **Found by:** The fault campaign.
-- **Cause:** In seed 297, heads and suppliers held all optional slots, so almost no top-up was served. Other causes were not traced.
-- **Fix:** Suppliers leave one slot, and where fewer than three downloads run, a top-up may use half of the heads' reserve.
-- **Open:** The motion of seed 297 from 32 s is 0.986 to 0.992 across builds, and that of 296 is 0.984 (0.992 before); the limit is 0.99. Disabling either window or the audience rule gave 296 0.992 to 0.995, so no single change explains it. Seeds 90817 and 100105 have 0.986 and 0.987.
-- **Failed attempts:** On seed 297: more optional frames (0.979), less spare supply (0.991) and more offers by members (0.992) lie within that spread.
-- **Test:** `EnvelopeTest` requires recovery on four of its six seeds. Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
-- **Cost:** Not measured alone; see [the combined cost](relaying-costs.md).
+- **Symptom:** The motion from 32 s was 0.983 in seed 296, 0.986 in 297 and 0.987 in 90817; the limit is 0.99.
+- **Cause:** After misses, the planner doubled the redundancy, to 15 to 24 frames per symbol. That closed the budget for feedback and members, although the missing phones heard no head at all.
+  Heads held most downloader slots, so most top-ups were refused, and one lost segment cost the rest of its group of pictures.
+- **Fix:** A zone of small blocks answers misses with a budget for members instead of more frames. Where a cluster has one or two heads, they broadcast what a phone without a slot asks the edge for.
+  Suppliers leave one slot, and where fewer than three downloads run, a top-up may use half of the heads' reserve.
+- **Result:** 0.997 in seed 296, and 0.991 in 297.
+- **Open:** Seed 297 lies near the limit: with approximate ranks or another random seed it gave 0.987 and 0.995, measured from 26 s. A third of its misses are three phones in blocks of three.
+  Seed 90817 gave 0.988 to 0.997 across the last builds. Seeds 80142, 90382, 700038, 700101 and 700102 were not repeated.
+- **Failed attempts:** On a nine-block extract of seed 296 and on seed 297, each of these alone stayed within the spread between seeds: a larger budget, retries without backoff, more and slower frames after a stall, and no faster rate after misses.
+- **Test:** `EnvelopeTest` requires recovery on all six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`,
+  `TowerBudgetTest.shouldLetLoneHeadBroadcastWhatMemberWithoutSlotLacks`. Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
+- **Cost:** Seed 297 plays 0.49 Mbit/s instead of 0.59; seed 296 stays at 0.73.
