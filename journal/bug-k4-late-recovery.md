@@ -12,6 +12,7 @@
 | A returned head had no video for its turns. | A backlog is supplied unless every head holds it. |
 | One slow head could not carry a recovery, and a whole saved generation queued ahead of its live video. | Such a cluster gets another head, and saved video fills a downlink only 150 ms ahead. |
 | A phone withheld a clip's first segments for as long as it predicted a stall. | It starts after 20 s, and the tower's estimate [recovers faster](bug-k8-starved-tower.md). |
+| A long clip took the whole fetch window from a second clip, whose segments then counted as requested for recovery too. | Clips share the window, and recovery requests its own segments. |
 | Suppliers held every optional slot, small requests went first, and a lone head never reported its wait. | Suppliers yield, requests age, and a lone head reports. |
 
 - **Result:** The crowd needs 29.0 s; with approximate ranks, three seeds need 28.0 to 29.6 s. That margin is thin.
@@ -20,6 +21,6 @@
 - **Failed attempts:** Phones that broadcast their own downloads left 1,834 late requests in seed 90817, and three heads per small cluster 594.
   For the crowd, interleaving alone left 2,367, and the tower's turns and bandwidth then 1,615.
 - **Test:** `RelayFaultTest.crowdThatReturnsAfterAMinute_recoversWithin30s` and `smallClusterWithSlowDownlinks_recoversWithin30sBesideLiveVideo`, whose scenarios failed before;
-  `ReplayTest.shouldStartClipWithin30sEvenIfItWillStall`, `DirectDownloadsTest`, `SendOrderTest`, `StalledRecoveryTest`, `SupplierSlotTest`. Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
+  `ReplayTest`, `DirectDownloadsTest`, `SendOrderTest`, `StalledRecoveryTest`, `SupplierSlotTest`. Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
 - **Cost:** The crowd's run takes 4.7 tower copies instead of 3.7. During a recovery, live video reaches the air up to 180 ms later, and its repair begins after 750 ms.
   A backlog above 25 s uses mobile data at once, and up to 6 MB of incomplete generations wait in memory. A replay can start and then stall.

@@ -181,6 +181,26 @@ class ReplayTest {
   }
 
   @Test
+  void shouldRequestSecondClipAndMissedSegmentBesideLongClip() {
+    List<TestSegment> live = network.streamSegments(8);
+    origin.publishClip("long", origin.uploadSegments(8));
+    origin.publishClip("cut", live);
+    TestPhone late = network.addMember();
+    network.runFor(5 * SECOND_US);
+    late.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
+    late.requestClip("long");
+    late.requestClip("cut");
+    late.requestSegments(6, 6);
+
+    network.runFor(SECOND_US / 4);
+
+    assertThat(late.listBroadcasts(FrameBody.ReplayRequest.class))
+        .flatMap(FrameBody.ReplayRequest::parts)
+        .map(FrameBody.ReplayRequest.Part::segment)
+        .contains(live.get(0).getManifest().segment(), live.get(6).getManifest().segment());
+  }
+
+  @Test
   void shouldStartClipWithin30sEvenIfItWillStall() {
     List<TestSegment> segments = origin.uploadSegments(3);
     origin.publishClip("goal", segments);

@@ -140,16 +140,30 @@ public final class ReplayPlayout {
     polledAtUs = timer.getNowUs();
     neededSegments.clear();
     fetches.clear();
-    fetchedMs = 0;
-    clipRequests.entrySet().removeIf(entry -> serveClip(entry.getKey(), entry.getValue()));
+    long listedCount =
+        clipRequests.keySet().stream()
+            .filter(name -> records.getCatalogue().findClip(name) != null)
+            .count();
+    List<Integer> startIndexes = new ArrayList<>();
+    clipRequests
+        .entrySet()
+        .removeIf(
+            entry -> {
+              // Each clip gets an equal part of the window, or a long one would hold up the others.
+              fetchedMs = FETCH_WINDOW_MS - (int) (FETCH_WINDOW_MS / Math.max(1, listedCount));
+              startIndexes.add(fetches.size());
+              return serveClip(entry.getKey(), entry.getValue());
+            });
     int clipFetchCount = fetches.size();
+    startIndexes.add(clipFetchCount);
     // Recovery keeps a quarter of the window while clips are loading.
     fetchedMs = fetches.isEmpty() ? FETCH_WINDOW_MS / 4 : 3 * FETCH_WINDOW_MS / 4;
     List<SegmentId> tail = new ArrayList<>();
     int backlogMs = serveMissedSegments(tail);
-    if (fetcher.isLate() && timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS % 2 == 0) {
+    if (fetcher.isLate()) {
       // Members and the edge serve only the front of the list, so clips and recovery alternate.
-      Collections.rotate(fetches, -clipFetchCount);
+      long period = timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS;
+      Collections.rotate(fetches, -startIndexes.get(Math.floorMod(period + 1, startIndexes.size())));
     }
     fetcher.fetchSegments(new ArrayList<>(fetches), clipFetchCount > 0, tail, backlogMs);
     pollDueUs =
@@ -239,8 +253,9 @@ public final class ReplayPlayout {
 
   private void needSegment(SegmentId id, StreamFormat format) {
     SegmentState segment = cache.findSegment(id);
-    if (neededSegments.add(id)
-        && fetchedMs < FETCH_WINDOW_MS
+    neededSegments.add(id);
+    if (fetchedMs < FETCH_WINDOW_MS
+        && !fetches.contains(id)
         && (segment == null || !segment.isComplete(false))) {
       fetches.add(id);
       fetchedMs += format.segmentMs();
