@@ -55,6 +55,9 @@ final class ReplayQueue {
   /** Recovery yields one start delay per earlier round of its segment, up to this many. */
   private static final int MAX_YIELDED_ROUND_COUNT = 3;
 
+  /** It yields only this long after a round, because a long clip can keep the queue full. */
+  private static final long MAX_YIELD_US = 2 * START_DELAY_US;
+
   /**
    * A generation that is due, the symbols that its requesters lack, whether a head said that it
    * holds it, and which said not.
@@ -85,6 +88,8 @@ final class ReplayQueue {
 
     /** How often all that was requested of it has been released. */
     int roundCount;
+
+    long roundAtUs;
 
     final Map<Integer, Long> releasedAtUsByIndex = new HashMap<>();
   }
@@ -193,7 +198,9 @@ final class ReplayQueue {
     Map<SegmentId, Long> laterDeadlinesUs = new HashMap<>();
     for (SegmentId segment : segments) {
       Request request = Objects.requireNonNull(requests.get(segment));
-      int roundCount = catalogue.isRecovery(nowUs, segment) ? request.history.roundCount : 0;
+      boolean yielding =
+          catalogue.isRecovery(nowUs, segment) && nowUs - request.history.roundAtUs < MAX_YIELD_US;
+      int roundCount = yielding ? request.history.roundCount : 0;
       deadlinesUs.put(
           segment,
           laterDeadlinesUs.merge(segment.withNumber(0), request.deadlineUs, Math::min)
@@ -224,6 +231,7 @@ final class ReplayQueue {
             request.part.filterGenerations(
                 index -> index > generation.index() && index < generations.size());
         request.history.releasedAtUsByIndex.put(generation.index(), nowUs);
+        request.history.roundAtUs = nowUs;
         request.history.roundCount += request.part.countGenerations() == 0 ? 1 : 0;
         Set<Integer> lackingIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
         boolean cached =
