@@ -1,4 +1,4 @@
-# Scattered phones keep missing segments after all faults end (partly open)
+# Scattered phones keep missing segments after all faults end (open)
 
 - **Found by:** The fault campaign.
 - **Symptom:** The motion from 32 s was 0.983 in seed 296, 0.986 in 297 and 0.987 in 90817; the limit is 0.99.
@@ -6,10 +6,10 @@
   Heads held most downloader slots, so most top-ups were refused, and one lost segment cost the rest of its group of pictures.
 - **Fix:** A zone of small blocks answers misses with a budget for members instead of more frames. Where a cluster has one or two heads, they broadcast what a phone without a slot asks the edge for.
   Suppliers leave one slot, and where fewer than three downloads run, a top-up may use half of the heads' reserve.
-- **Result:** 0.997 in seed 296, and 0.991 in 297.
-- **Open:** Seed 297 lies near the limit: with approximate ranks or another random seed it gave 0.987 and 0.995, measured from 26 s. A third of its misses are three phones in blocks of three.
+- **Open:** That is not enough. Seed 296 gave 0.997 in two builds, and 0.983 in a third that also had other fixes. Seed 297 gave 0.991, and with approximate ranks or another random seed
+  0.987 and 0.995 from 26 s; a third of its misses are three phones in blocks of three.
   Seed 90817 gave 0.988 to 0.997 across the last builds. Seeds 80142, 90382, 700038, 700101 and 700102 were not repeated.
 - **Failed attempts:** On a nine-block extract of seed 296 and on seed 297, each of these alone stayed within the spread between seeds: a larger budget, retries without backoff, more and slower frames after a stall, and no faster rate after misses.
-- **Test:** `EnvelopeTest` requires recovery on all six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`,
+- **Test:** `EnvelopeTest` requires recovery on four of its six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`,
   `TowerBudgetTest.shouldLetLoneHeadBroadcastWhatMemberWithoutSlotLacks`. Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
-- **Cost:** Seed 297 plays 0.49 Mbit/s instead of 0.59; seed 296 stays at 0.73.
+- **Cost:** Seed 297 plays 0.49 Mbit/s instead of 0.59, and seed 296 0.53 to 0.73 instead of 0.73. Its false takeovers rose from 25 to 88 and 111; that was not traced to one fix.
