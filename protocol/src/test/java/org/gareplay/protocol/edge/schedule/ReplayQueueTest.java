@@ -87,17 +87,18 @@ class ReplayQueueTest {
     assertSentSegments(4 * SECOND_US, List.of());
   }
 
-  @Test
-  void shouldSendFirstCopyOfMissedVideoBeforeRepeatOfEarlierSegment() {
+  @ParameterizedTest
+  @CsvSource({"4, true", "10, false"})
+  void shouldSendFirstCopyOfMissedVideoBeforeRecentRepeatOfEarlierSegment(int delayS, boolean yielding) {
     catalogue.addRecord(network.origin.publishDirectory(false));
     TestSegment later = storeSegment(LIVE_ID);
     long startUs = 1000 * later.getManifest().deadlineMs() + 10 * SECOND_US;
     requestSegment(startUs, cut, ALL_GENERATIONS);
     assertSentSegments(startUs + SECOND_US, List.of(cut));
-    requestSegment(startUs + 4 * SECOND_US, cut, ALL_GENERATIONS);
-    requestSegment(startUs + 4 * SECOND_US, later, ALL_GENERATIONS);
+    requestSegment(startUs + delayS * SECOND_US, cut, ALL_GENERATIONS);
+    requestSegment(startUs + delayS * SECOND_US, later, ALL_GENERATIONS);
 
-    assertSentSegments(startUs + 5 * SECOND_US, List.of(later, cut));
+    assertSentSegments(startUs + (delayS + 1) * SECOND_US, yielding ? List.of(later, cut) : List.of(cut, later));
   }
 
   private TestSegment storeSegment(int streamId) {
