@@ -55,6 +55,9 @@ final class LoadPlanner {
   /** Smaller blocks have downloader slots for only a few heads, which leave phones unreached. */
   private static final int MAX_SPARSE_PHONE_COUNT = 40;
 
+  /** In a sparse zone, the median phone hears little more than its own block's heads. */
+  private static final double MAX_SPARSE_SHARE = 1.0 / 3;
+
   /** The share at which phones may ask members although they hear heads. */
   private static final int MIN_SPARSE_CONTENTION_PERCENT = 30;
 
@@ -98,7 +101,7 @@ final class LoadPlanner {
     double kbps = Math.max(1, live.kbps());
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
     // Phones that miss in sparse blocks hear no head, so they need members and not more frames.
-    boolean sparse = !shared && getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
+    boolean sparse = delivery.medianShare() < MAX_SPARSE_SHARE && getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
     // While layers are shed, more redundancy would only delay the key layers. It also takes the
     // airtime that the rendition has left to saved video.
     double minMargin = Math.max(MIN_PROTECTED_MARGIN, replayShare / MAX_REPLAY_SHARE);

@@ -164,7 +164,7 @@ public final class ReplayPlayout {
       // Members and the edge serve only the front of the list, so clips and recovery alternate.
       long period = timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS;
       Collections.rotate(
-          fetches, -startIndexes.get(Math.floorMod(period + 1, startIndexes.size())));
+          fetches, -startIndexes.get(Math.floorMod((int) period + 1, startIndexes.size())));
     }
     fetcher.fetchSegments(new ArrayList<>(fetches), clipFetchCount > 0, tail, backlogMs);
     pollDueUs =

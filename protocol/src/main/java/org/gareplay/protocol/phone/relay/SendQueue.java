@@ -280,7 +280,7 @@ final class SendQueue {
     if (live != (olderDeadlineUs >= timer.getNowUs())) {
       return live;
     }
-    return live && deadlineUs != olderDeadlineUs
+    return (live && deadlineUs != olderDeadlineUs)
         ? deadlineUs < olderDeadlineUs
         : entry.precedes(older);
   }
