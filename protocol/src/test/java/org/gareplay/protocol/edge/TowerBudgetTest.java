@@ -15,7 +15,6 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -105,25 +104,6 @@ class TowerBudgetTest {
     assertThat(network.sumTowerVideoBytes()).isBetween(500_000L, 5_000_000L);
     assertThat(Collections.frequency(outcomes, Outcome.KEY_ONLY))
         .isGreaterThan(3 * Collections.frequency(outcomes, Outcome.FULL));
-  }
-
-  @Test
-  void shouldLetLoneHeadBroadcastWhatMemberWithoutSlotLacks() {
-    network.radioLossShare = 0;
-    edge.setCapacity(TestNetwork.RADIO, 100, 2);
-    TestPhone member = network.addMember();
-    network.enrolViewers(6);
-    network.streamSegments(3);
-    member.transmitFilter = frame -> null;
-    member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
-    network.origin.publishSegment(network.origin.captureSegment());
-    network.runFor(SECOND_US / 2);
-
-    member.receiveFilter = frame -> true;
-    network.runFor(2 * SECOND_US);
-
-    assertThat(member.getTowerVideoBytes()).isZero();
-    assertThat(member.listOutcomes()).hasSize(4).containsOnly(Outcome.FULL);
   }
 
   @Test

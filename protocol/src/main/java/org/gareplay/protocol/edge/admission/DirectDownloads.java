@@ -128,8 +128,8 @@ public final class DirectDownloads {
                     < 2 * FailoverBudget.LIMIT_US);
   }
 
-  /** Serves a request now, or soon if a slot frees. Returns false if live video has to wait. */
-  public boolean addRequest(long nowUs, Session session, UplinkMessage.SymbolRequest message) {
+  /** Serves a request now, or soon if a slot frees. */
+  public void addRequest(long nowUs, Session session, UplinkMessage.SymbolRequest message) {
     if (!catalogue.isLive(nowUs, message.segment())) {
       if (catalogue.isRecovery(nowUs, message.segment())) {
         recoveryTimesUs.put(session.phoneId, nowUs);
@@ -137,7 +137,7 @@ public final class DirectDownloads {
       transfers
           .computeIfAbsent(session, unused -> new SavedTransfer(nowUs, session, downloaders))
           .addRequest(nowUs, message);
-      return true;
+      return;
     }
     Request request =
         new Request(
@@ -154,11 +154,9 @@ public final class DirectDownloads {
                             message.deficits().stream()
                                 .anyMatch(
                                     deficit -> deficit.generationId() == old.generationId())));
-    boolean finished = serveRequest(nowUs, request);
-    if (!finished && waiting.size() < MAX_WAITING_COUNT) {
+    if (!serveRequest(nowUs, request) && waiting.size() < MAX_WAITING_COUNT) {
       waiting.add(request);
     }
-    return finished;
   }
 
   /** Gives free slots to the waiting requests: live video first, and there the cheapest rescue. */

@@ -101,7 +101,9 @@ final class LoadPlanner {
     double kbps = Math.max(1, live.kbps());
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
     // Phones that miss in sparse blocks hear no head, so they need members and not more frames.
-    boolean sparse = delivery.medianShare() < MAX_SPARSE_SHARE && getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
+    boolean sparse =
+        delivery.medianShare() < MAX_SPARSE_SHARE
+            && getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
     // While layers are shed, more redundancy would only delay the key layers. It also takes the
     // airtime that the rendition has left to saved video.
     double minMargin = Math.max(MIN_PROTECTED_MARGIN, replayShare / MAX_REPLAY_SHARE);

@@ -271,10 +271,8 @@ public final class Edge implements EdgeNode {
       records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
-      UplinkMessage.SymbolRequest needed = cluster.scheduler.removeShedLayers(nowUs, request);
-      if (!directDownloads.addRequest(nowUs, session, needed)) {
-        cluster.scheduler.onRefusedRequest(nowUs, session, needed);
-      }
+      directDownloads.addRequest(
+          nowUs, session, cluster.scheduler.removeShedLayers(nowUs, request));
 
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
       downlink.sendMessage(

@@ -22,7 +22,6 @@ import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -490,28 +489,6 @@ public final class ClusterScheduler {
         remoteSupply.onLiveRequest(nowUs, session, segment);
       }
     }
-  }
-
-  /**
-   * Has a small cluster's heads broadcast the live symbols for which a phone has no downloader
-   * slot. They hold slots anyway, and may have missed its feedback or lack the same symbols.
-   */
-  public void onRefusedRequest(long nowUs, Session session, UplinkMessage.SymbolRequest request) {
-    if (!hasSpareAirtime() || leases.getHeads().size() > MAX_FEW_HEAD_COUNT) {
-      return;
-    }
-    List<Integer> deficits = new ArrayList<>(Collections.nCopies(Manifest.MAX_GENERATION_COUNT, 0));
-    for (Deficit deficit : request.deficits()) {
-      ContentCatalogue.Entry entry =
-          catalogue.loadGeneration(nowUs, request.segment(), deficit.generationId());
-      if (entry != null) {
-        deficits.set(entry.info.index(), Math.min(Part.WHOLE, deficit.symbolCount()));
-      }
-    }
-    replays.addRequest(
-        nowUs,
-        session.phoneId,
-        new UplinkMessage.StripeRequest(new Part(request.segment(), deficits), 0));
   }
 
   private boolean hasSpareAirtime() {

@@ -89,7 +89,8 @@ class ReplayQueueTest {
 
   @ParameterizedTest
   @CsvSource({"4, true", "10, false"})
-  void shouldSendFirstCopyOfMissedVideoBeforeRecentRepeatOfEarlierSegment(int delayS, boolean yielding) {
+  void shouldSendFirstCopyOfMissedVideoBeforeRecentRepeatOfEarlierSegment(
+      int delayS, boolean yielding) {
     catalogue.addRecord(network.origin.publishDirectory(false));
     TestSegment later = storeSegment(LIVE_ID);
     long startUs = 1000 * later.getManifest().deadlineMs() + 10 * SECOND_US;
@@ -98,7 +99,8 @@ class ReplayQueueTest {
     requestSegment(startUs + delayS * SECOND_US, cut, ALL_GENERATIONS);
     requestSegment(startUs + delayS * SECOND_US, later, ALL_GENERATIONS);
 
-    assertSentSegments(startUs + (delayS + 1) * SECOND_US, yielding ? List.of(later, cut) : List.of(cut, later));
+    assertSentSegments(
+        startUs + (delayS + 1) * SECOND_US, yielding ? List.of(later, cut) : List.of(cut, later));
   }
 
   private TestSegment storeSegment(int streamId) {
