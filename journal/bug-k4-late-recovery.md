@@ -16,7 +16,8 @@
 | Suppliers held every optional slot, small requests went first, and a lone head never reported its wait. | Suppliers yield, requests age, and a lone head reports. |
 
 - **Result:** The crowd needs 29.0 s; with approximate ranks, three seeds need 28.0 to 29.6 s. That margin is thin.
-- **Open:** Seed 90817 has 63 late requests of 9,732, at most 36 s, in two clusters of 8 and 11 phones with downlinks of 1 to 2.8 Mbit/s. Its rates do not prove that unavoidable.
+  When 23 of 100 phones returned, the last build that was tried needed 32 s instead of 37.
+- **Open:** Shortly before the last changes, seed 90817 had 63 late requests of 9,732, at most 36 s, in two clusters of 8 and 11 phones with downlinks of 1 to 2.8 Mbit/s. Its rates do not prove that unavoidable.
   `overlapping-clips:basic` still fails: in its first 95 s, two former heads that crash twice get 4 segments after up to 47 s, beside a long clip and forgers. Before, 31 were late in the whole run.
   Limiting a repeat's yielding to 8 s changed nothing there, and the cause is untraced.
   Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.

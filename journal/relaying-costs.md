@@ -24,3 +24,13 @@ Single seeds differ by far more, in both directions: 810081 fell from 2.2 to 0.3
 | `match-day.json` | 2.59, 2.59 | 0.9988, 0.9982 | 1,014, 1,044 | 0.46, 0.48 | 703, **1,484** | 138, 110 |
 
 On match day, 2 of 111 failovers are late. Whether the stricter clock or the protocol causes that is untraced.
+
+## The promise check after the fixes to recovery
+
+The 123 simulations have not all run on one build, and none on the final one.
+
+| Build | Simulations | Failed |
+|---|---|---|
+| Before these fixes | 38 outside CI's slice | `overlapping-clips:basic` |
+| With the fixes for crowds and forged feedback | The slice's 24 | None |
+| Also with those for slow downlinks | 17 of the slice, `congested-edge-crash:basic` and `overlapping-clips:basic` | [`overlapping-clips:basic`](bug-k4-late-recovery.md) |
