@@ -6,5 +6,8 @@
 - **Fix:** `SendWindow` limits unconfirmed video, and splits a share that does not fit. A new edge starts its records slowly. `BlockOwners` keeps an edge from appointing heads while another reports some. A Status that crosses a redirect enrols nobody.
 - **Failed attempt:** Crediting a slow transfer in full at its confirmation inflated the window eightfold. It is now scaled by its duration.
 - **Result:** With all changes, failover held in the three full-length formats, in two shortened runs, and in two of three runs with the pause inside the change of edge. In the third, the successor was appointed after 384 ms, but only key layers were relayed, and it reached a share after 1.5 s ([K2](bug-k2-late-failovers.md)). `basic` still delivers a replay after up to 33 s ([K4](bug-k4-late-recovery.md)).
+- **Later:** The [send window](bug-send-window-stays-inflated.md) no longer stays inflated, and an edge reports a block as its own from its first appointment: two edges had appointed heads 130 ms apart
+  (`EdgeFailoverTest.shouldNotAppointHeadsWhileAppointmentsOfAnotherEdgeAreInFlight`, which failed before). With the pause at 28.9 s, seeds 1 to 3 of `basic` and `short`, cut to 34 s,
+  one of six runs still misses, at 1,087 ms; it was not traced. The count was also one before these changes, at 1,533 ms, and between none and two in the builds between.
 - **Test:** `ReplacementSupplyTest.shouldQueueLittleVideoUntilHeadsConfirmIt`; `EdgeFailoverTest.shouldNotAppointHeadsWhileBackupStillHasThem` and `shouldNotEnrolPhoneWhoseStatusCrossesItsRedirect`; two runs in the slice.
 - **Cost:** Ten messages per second from each edge to each other of its sector. Not measured alone; see [the combined cost](relaying-costs.md).

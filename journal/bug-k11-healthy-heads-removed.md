@@ -8,5 +8,5 @@
   The removals on a [starved tower](bug-k8-starved-tower.md) were fixed earlier.
 - **Failed attempt:** Requiring eight unheard symbols before a head counts as withholding let a real withholder stay beyond 2 s.
 - **Test:** `RelayFaultTest.smallVenue_keepsItsHealthyHeads` and `DownloaderSharesTest.shouldKeepSharesWhileANewPlanHasNoCounts`; both failed before.
-- **Limit:** `false_takeovers` on 324 small seeds went only from 609 to 605. Half of that count is surplus deputies that are dismissed; an eighth is heads that a shrinking share of slots leaves no room for.
-  Match day and real-time edge restarts were not repeated.
+- **Limit:** These fixes alone took `false_takeovers` on 324 small seeds only from 609 to 605. Half of that count is surplus deputies that are dismissed, and an eighth is heads that are dropped without a successor.
+  About a sixth is healthy heads that are taken for faulty. See also [returning edges](bug-returning-edge-dismisses-heads.md) and [the final count](bug-k2-late-failovers.md). Real-time edge restarts were not repeated.

@@ -1,18 +1,40 @@
 # Failover exceeds 1 s under random faults (open)
 
 - **Found by:** The fault campaign, and the independent test of the emulator.
-- **Fix:** The fixes of [K1](bug-k1-congested-edge-change.md) and [K7](bug-k7-skips-during-failover.md), and a lost substitute is no longer the first choice for its own replacement. The two reported cases with 100 phones, a fault on the replacement and three mute heads, now take 822 and 788 ms; they were not traced, so that may be chance.
-- **Open:** 4 of 48 small unseen seeds miss, as many as before the changes, under the same clock. **No gain is shown.** The late failovers of the 100,000-seat plan (K3) were not examined.
-- **Failed attempt:** Giving an idle head symbols after 360 ms instead of 1 s did not help seed 810199.
-- **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink`.
+- **Fix:** The fixes of [K1](bug-k1-congested-edge-change.md) and [K7](bug-k7-skips-during-failover.md), of [clusters without a working head](bug-cluster-without-first-head.md) and of [surplus deputies](bug-colliding-deputies.md).
+- **Method:** Campaign seeds with at most 60 phones and a fault of a phone, cut a few seconds after the last such fault, with sampled payloads. The causes were traced on 324 seeds from 810,001.
+  The table has 238 other seeds from 815,001. Their first traces led to one change, the copy for each deputy. Both rows use the clock for [quiet scenes](bug-quiet-scene-failover.md).
+- **Open:** The gain is within the noise: every change to the protocol redraws which seeds miss, and three builds in between had 14, 10 and 13.
+- **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink` and `RelayFaultTest.headsThatCrashOnAnOvercrowdedChannel_areReplacedWithinOneSecond`.
 
-| Seed | Time | Cause |
+| Build | Losses | Late failovers | Seeds with one | False takeovers | `motion_share` | `played_mbps` |
+|---|---|---|---|---|---|---|
+| Before | 866 | 30 | 15 | 591 | 0.876 | 2.16 |
+@@ROW
+
+| Remaining kind | Seeds | Note |
 |---|---|---|
-| 810025 | 2.4 s | Both edges fail in turn as two heads do, over a round trip of 400 ms. |
-| 810078 | 1.2 s | A surplus deputy fails 17 ms before its dismissal. The holder is replaced in 833 ms, but the deputy has its own clock. |
-| 810158 | 1.1 s | A planned handover begins just after the head has lost its receiver. |
-| 810199 | 1.3 s | A quiet scene has a twentieth of the bitrate; a share is at least a sixteenth of the lost head's rate. |
-| 700042 | 9.2 s | A retiring head is mute for 80 ms and steps down. All leases are served, but one clock runs on. |
-| 700067 | 1.5 s | Both edges are paused while all four phones of a block are mute. |
+| A surplus deputy is lost | 810078, 812033, 812567 | The lease is served. Only the edge replaces a deputy, a round trip after its timeout. |
+| A block of one to four phones returns from a fault | 811310, 811753, 816427 | The clock sums the waits of several faults, or the block relays only key layers. |
+| The tower is starved | 810603, 817841 | The replacement is appointed in time, and gets too few stripes. |
+| Heads fail just after their edge | 810025, 815171 | The deputies have no new video until the next edge has enrolled them. |
+| An overcrowded channel (K3) | The test above, with 288 phones | A head has one frame in a cycle of about 500 ms. The replacement transmits in time, but neighbours have often delivered the segment by its turn, and it needs two useful frames. No phone skipped. The plan of 100,000 seats was not repeated, so this cause is only likely there. |
 
-The review of these fixes found a quiet scene in which failover takes 1,026 ms instead of 248 ms with the padding; no phone skips.
+Seed 90428, the seeds from 700,002 and the two late failovers of `match-day.json` ([cost](relaying-costs.md)) were not traced.
+
+**Failed attempts.** Giving an idle head symbols after 360 ms instead of 1 s did not help seed 810199. Shortening a deputy's timeout by the round trip failed `LostSubstituteTest.shouldReplaceBothHeadAndDeputy`.
+
+**Three faults of the harness gave false violations.** A deputy that was dismissed during its trial passed for a head until the next poll (811785). A crashed edge's appointment was never forgotten, so a head that
+the restarted edge had removed still counted as lost. The third is the quiet scene. `FailoverMeasurementTest` has each, and an independent review accepted them.
+
+## The brief's venue
+
+Three of five heads of 100 phones fail within 2 s, with segments of 2 s and of 200 ms and 20 seeds each. In 8 of each 20 seeds, a fault other than a walk also hits a replacement. Cuts alternate among the links.
+
+| Fault | Build | Runs | With a skip on a healthy phone | Slowest failover |
+|---|---|---|---|---|
+| Crash | c0a4235f | 40 | 0 | 314 ms |
+| Drained battery | c0a4235f | 40 | 0 | Handed over in time |
+| Walk at 3 m/s | c0a4235f | 40 | 0 | Handed over in time |
+| Cut | c0a4235f | 40 | **1** | 850 ms |
+| Cut | With the fix for [collisions](bug-colliding-deputies.md) | 40 | 0 | 850 ms |

@@ -5,4 +5,4 @@
 - **Cause:** The rate floor, and the recoding beside stripes and of expired video; see [lost substitutes](lost-substitutes.md).
 - **Fix:** Both are deleted. A head recodes only while it gets no stripes, and only before the signed deadline.
 - **Test:** `ReturningHeadTest`, whose three cases for the padding now require its absence.
-- **Cost:** Late failovers in quiet scenes are visible again ([K2](bug-k2-late-failovers.md)).
+- **Cost:** It exposed [a fault of the clock](bug-quiet-scene-failover.md) in quiet scenes.

@@ -5,4 +5,4 @@
 - **Cause:** A slow transfer was added to the recent bytes in full, and removed scaled by its duration.
 - **Fix:** Both use the scaled count.
 - **Test:** `SendWindowTest.shouldCreditOnlyOneIntervalOfASlowTransfer`, which failed before. `DirectDownloadsTest` runs with the window on again; its phone now confirms what it receives.
-- **Cost:** See [the combined cost](relaying-costs.md).
+- **Cost:** Not measured alone; see [K2](bug-k2-late-failovers.md).
