@@ -168,6 +168,25 @@ class RelayFaultTest extends SimulationFixture {
     }
   }
 
+  @Test
+  @ExpectedToFail("Without a fast head beside them, slow heads pass for a congested sector")
+  void onlyHeadsWithBlockedDownlinks_areReplaced() throws IOException {
+    for (int seed : List.of(7703, 7710, 7711)) {
+      Report report =
+          runScenario(
+              readScenario(
+                  "cluster",
+                  "seed=" + seed,
+                  "duration_s=24",
+                  "warmup_s=5",
+                  "layout=[{'shape':'grid','columns':2,'rows':1,'width_m':10,'height_m':10,'phones':14}]",
+                  "streams=[{'name':'live','mbps':0.8,'segment_ms':200}]",
+                  "tower={'edges_per_sector':2,'downloader_limit':10}",
+                  "events=[{'at_s':6.92,'action':'crash','target':{'role':'head'}},{'at_s':7.43,'action':'set','target':{'role':'head'},'values':{'phones.downlink_mbps':0.05}}]"));
+      assertThat(report.getMotionShareFrom(14)).isGreaterThan(0.9);
+    }
+  }
+
   private Report blockThreeDownlinks() throws IOException {
     return runScenario(
         readScenario(
