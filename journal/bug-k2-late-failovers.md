@@ -4,13 +4,13 @@
 - **Fix:** The fixes of [K1](bug-k1-congested-edge-change.md) and [K7](bug-k7-skips-during-failover.md), of [clusters without a working head](bug-cluster-without-first-head.md) and of [surplus deputies](bug-colliding-deputies.md).
 - **Method:** Campaign seeds with at most 60 phones and a fault of a phone, cut a few seconds after the last such fault, with sampled payloads. The causes were traced on 324 seeds from 810,001.
   The table has 238 other seeds from 815,001. Their first traces led to one change, the copy for each deputy. Both rows use the clock for [quiet scenes](bug-quiet-scene-failover.md).
-- **Open:** The gain is within the noise: every change to the protocol redraws which seeds miss, and three builds in between had 14, 10 and 13.
+- **Open:** The gain is within the noise: every change to the protocol redraws which seeds miss, and four builds in between had 14, 10, 13 and 10 such seeds. The later row also includes the fixes to recovery.
 - **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink` and `RelayFaultTest.headsThatCrashOnAnOvercrowdedChannel_areReplacedWithinOneSecond`.
 
 | Build | Losses | Late failovers | Seeds with one | False takeovers | `motion_share` | `played_mbps` |
 |---|---|---|---|---|---|---|
 | Before | 866 | 30 | 15 | 591 | 0.876 | 2.16 |
-@@ROW
+| After | 869 | 19 | 11 | 428 | 0.872 | 2.18 |
 
 | Remaining kind | Seeds | Note |
 |---|---|---|
