@@ -12,4 +12,5 @@
 - **Failed attempts:** Ignoring senders of over 30 requests per second missed the forgers, of which members hear about 20; honest phones in sparse venues send as many.
 - **Test:** `RelayFaultTest.forgedFeedback_keepsTheRendition`, which failed before; `DeliveryLedgerTest`, `ContentionBudgetTest`, `MemberRelayTest`.
   `LadderTest.shouldNotReportWhileNeighboursUseUpBudget` spent the budget with two senders, which is this attack; it now uses 40 at the same total rate.
+  Expected to fail: `ContentionBudgetTest.shouldNotLetOneSenderUnderChangingAddressesSilenceOthers`.
 - **Cost:** An honest phone whose channel worsens just as the rate falls can be left out of the quantiles for 30 s.

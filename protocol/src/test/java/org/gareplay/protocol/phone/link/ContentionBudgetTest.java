@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContentionBudgetTest {
   private final LocalTimer timer = new LocalTimer();
@@ -69,6 +70,18 @@ class ContentionBudgetTest {
 
       assertThat(step < 150 || budget.hasRoom()).as("room at step %d", step).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail("Frames are not authenticated, so each address counts as another phone")
+  void shouldNotLetOneSenderUnderChangingAddressesSilenceOthers() {
+    ContentionBudget budget = createBudget(10, true, true);
+    for (int forgedId = 0; forgedId < 300; forgedId++) {
+      timer.setNowUs(timer.getNowUs() + 10_000);
+      budget.onRequestOverheard(forgedId);
+    }
+
+    assertThat(budget.hasRoom()).isTrue();
   }
 
   private ContentionBudget createBudget(int contentionPercent, boolean reached, boolean connected) {
