@@ -20,4 +20,6 @@ One value per sector was not enough: with under 20 phones, the idle edge overwro
 
 **Smaller losses.** A phone that was cut off and one that left without closing its connection send the same: nothing. No rule can tell them apart, so a threshold decides.
 
-**Open.** The replicas keep the peak only in memory, so it is lost if they all restart with the edges. `SectorPeakTest.shouldKeepLostPhonesIfAllServersRestart` is expected to fail.
+**All servers restart.** The replicas kept the peak only in memory, so a power cut ended the report. The leader now writes changed peaks to the log, at most once in 5 s,
+and followers forward an edge's report to it. `SectorPeakTest.shouldKeepLostPhonesIfAllServersRestart` failed without that.
+The cost is up to 720 log entries an hour while the audience changes, with 36 bytes per changed edge. Entries without peaks keep their bytes.

@@ -18,6 +18,7 @@ final class EntryWriter {
   private final ReplicatedLog log;
   private final MatchState state;
   private final MatchTimeService time;
+  private final SectorPeaks peaks;
   private final ArrayDeque<MatchEntry.Deadline> deadlines = new ArrayDeque<>();
 
   /** The match time at which the entry of each unrecorded deadline became durable here. */
@@ -25,10 +26,11 @@ final class EntryWriter {
 
   private long lastProposalMs;
 
-  EntryWriter(Replica replica, MatchTimeService time) {
+  EntryWriter(Replica replica, MatchTimeService time, SectorPeaks peaks) {
     log = replica.log();
     state = replica.state();
     this.time = time;
+    this.peaks = peaks;
   }
 
   void onLeadershipChanged() {
@@ -42,16 +44,23 @@ final class EntryWriter {
   }
 
   void proposeChange(Change change, @Nullable BlobId blob) {
+    proposeEntry(change, List.of(), blob);
+  }
+
+  private void proposeEntry(
+      Change change, List<OriginMessage.SectorPeak> changedPeaks, @Nullable BlobId blob) {
     List<MatchEntry.Deadline> batch = new ArrayList<>();
     while (!deadlines.isEmpty() && batch.size() < MatchEntry.MAX_DEADLINE_COUNT) {
       batch.add(deadlines.remove());
     }
     lastProposalMs = time.getNowMs();
     log.proposeEntry(
-        new MatchEntry(lastProposalMs, time.getWallOffsetMs(), change, batch).toBytes(), blob);
+        new MatchEntry(lastProposalMs, time.getWallOffsetMs(), change, batch, changedPeaks)
+            .toBytes(),
+        blob);
   }
 
-  /** Writes the pending deadlines to the log file. The leader's pings provide the timer. */
+  /** Writes the pending deadlines and peaks to the log. The leader's pings provide the timer. */
   void proposeDueEntries() {
     while ((!deadlines.isEmpty() || time.getNowMs() - lastProposalMs >= MAX_ENTRY_INTERVAL_MS)
         && time.canPropose()
@@ -62,6 +71,12 @@ final class EntryWriter {
       proposeChange(Change.NONE, null);
       log.writeProposedEntries();
       log.runWhenDurable(() -> onDeadlinesSynced(term, batch));
+    }
+    // Like video, peaks leave the reserves of the log and the disks to other entries.
+    while (time.isServing()
+        && peaks.isEntryDue(time.getNowMs())
+        && log.findSpaceProblem(true) == null) {
+      proposeEntry(Change.NONE, peaks.takeUnrecorded(time.getNowMs()), null);
     }
   }
 

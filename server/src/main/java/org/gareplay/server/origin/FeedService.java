@@ -1,7 +1,6 @@
 package org.gareplay.server.origin;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,8 +58,6 @@ final class FeedService {
 
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
-
-  private final Map<Integer, OriginMessage.SectorPeak> peaksByEdgeId = new HashMap<>();
 
   private int cachedBytes;
   private @Nullable SignedRecord cachedDirectory;
@@ -135,16 +132,6 @@ final class FeedService {
 
   void onEdgeMessage(OriginMessage.EdgeMessage message) {
     clients.sendMessage(listSubscribers(message.edgeId()), message);
-  }
-
-  void storePeak(OriginMessage.SectorPeak peak) {
-    peaksByEdgeId.put(peak.edgeId(), peak);
-  }
-
-  void sendPeak(Client client, int sector) {
-    peaksByEdgeId.values().stream()
-        .filter(peak -> peak.sector() == sector)
-        .forEach(peak -> clients.sendMessage(client, peak));
   }
 
   /** {@code lagging} is whether this replica has been without a majority for seconds. */

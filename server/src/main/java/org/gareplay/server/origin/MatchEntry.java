@@ -4,6 +4,7 @@ import java.util.List;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.origin.OriginMessage.SectorPeak;
 
 /**
  * The payload of one log entry.
@@ -12,9 +13,16 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param wallOffsetMs the median replica's wall-clock time minus match time, or {@link
  *     #UNKNOWN_WALL_OFFSET_MS}
  * @param deadlines the deadlines of live segments that were published since the previous entry
+ * @param peaks the edges' changed peaks; the bytes end before this list if it is empty
  */
-record MatchEntry(long timeMs, long wallOffsetMs, Change change, List<Deadline> deadlines) {
+record MatchEntry(
+    long timeMs,
+    long wallOffsetMs,
+    Change change,
+    List<Deadline> deadlines,
+    List<SectorPeak> peaks) {
   static final int MAX_DEADLINE_COUNT = 64;
+  static final int MAX_PEAK_COUNT = 128;
 
   /** Follows the first eight bytes, where version 1 has a boolean. */
   private static final int VERSION = 4;
@@ -23,7 +31,7 @@ record MatchEntry(long timeMs, long wallOffsetMs, Change change, List<Deadline> 
   static final long UNKNOWN_WALL_OFFSET_MS = Long.MAX_VALUE / 2;
 
   MatchEntry(long timeMs, Change change, List<Deadline> deadlines) {
-    this(timeMs, UNKNOWN_WALL_OFFSET_MS, change, deadlines);
+    this(timeMs, UNKNOWN_WALL_OFFSET_MS, change, deadlines, List.of());
   }
 
   /** The deadline that a leader signed for a live segment. */
@@ -61,13 +69,18 @@ record MatchEntry(long timeMs, long wallOffsetMs, Change change, List<Deadline> 
         timeMs,
         version >= 4 ? in.readInt64() : UNKNOWN_WALL_OFFSET_MS,
         Change.readFrom(in, version),
-        in.readList(MAX_DEADLINE_COUNT, Deadline::readFrom));
+        in.readList(MAX_DEADLINE_COUNT, Deadline::readFrom),
+        in.getRemaining() > 0 ? in.readList(MAX_PEAK_COUNT, SectorPeak::readFrom) : List.of());
   }
 
   byte[] toBytes() {
     WireWriter out =
         new WireWriter().writeInt64(timeMs).writeInt8(VERSION).writeInt64(wallOffsetMs);
     change.writeTo(out);
-    return out.writeList(deadlines, Deadline::writeDeadline).toByteArray();
+    out.writeList(deadlines, Deadline::writeDeadline);
+    if (!peaks.isEmpty()) {
+      out.writeList(peaks, (writer, peak) -> peak.writeFields(writer));
+    }
+    return out.toByteArray();
   }
 }

@@ -35,6 +35,7 @@ public final class Origin {
   private final MatchTimeService time;
   private final CommitReceipts receipts;
   private final ClientTransport clients;
+  private final SectorPeaks peaks = new SectorPeaks();
   private final EntryWriter entries;
   private final PublicationService publications;
   private final FeedService feed;
@@ -72,7 +73,7 @@ public final class Origin {
     time = new MatchTimeService(replica);
     receipts = new CommitReceipts(replica, time);
     clients = new ClientTransport(replica);
-    entries = new EntryWriter(replica, time);
+    entries = new EntryWriter(replica, time, peaks);
     feed = new FeedService(replica, time, clients);
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, sessionId);
@@ -136,9 +137,10 @@ public final class Origin {
     } else if (message instanceof OriginMessage.Fetch fetch && clients.isLocal(client)) {
       feed.onFetch(client.connectionId(), fetch.segment());
     } else if (message instanceof OriginMessage.SectorPeak peak) {
-      feed.storePeak(peak);
+      peaks.storePeak(peak);
+      clients.forwardToLeader(PeerMessageKind.FROM_EDGE, client, bytes);
     } else if (message instanceof OriginMessage.PeakRequest request) {
-      feed.sendPeak(client, request.sector());
+      peaks.listPeaks(request.sector()).forEach(peak -> clients.sendMessage(client, peak));
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
       if (log.isLeader()) {
         feed.onEdgeMessage(edgeMessage);
@@ -321,6 +323,7 @@ public final class Origin {
     public void applyEntry(int index, byte[] payload) {
       MatchEntry entry = MatchEntry.parseEntry(payload, state.getSigner());
       state.applyEntry(index, entry);
+      entry.peaks().forEach(peaks::applyPeak);
       receipts.onChangeApplied(index, entry.change());
       commands.onChangeApplied(entry.change());
       publications.onChangeApplied(index, entry.change());

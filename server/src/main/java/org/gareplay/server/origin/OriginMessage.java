@@ -114,14 +114,7 @@ public sealed interface OriginMessage {
               in.readList(ClipPage.MAX_COUNT, element -> readRecord(element, ClipEntry.class)));
       case 21 -> new StaleReply(in.readInt64(), readTime(in));
       case 30 -> new PeakRequest(readSector(in));
-      case 31 ->
-          new SectorPeak(
-              readSector(in),
-              in.readInt32(),
-              in.readInt64(),
-              readTime(in),
-              in.readInt32(),
-              in.readInt64());
+      case 31 -> SectorPeak.readFrom(in);
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -492,13 +485,27 @@ public sealed interface OriginMessage {
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writer
-          .writeInt8(31)
-          .writeInt32(sector)
-          .writeInt32(edgeId)
-          .writeInt64(matchId)
-          .writeInt64(timeUs);
+      writeFields(writer.writeInt8(31));
+    }
+
+    void writeFields(WireWriter writer) {
+      writer.writeInt32(sector).writeInt32(edgeId).writeInt64(matchId).writeInt64(timeUs);
       writer.writeInt32(phoneCount).writeInt64(timedOutCount);
+    }
+
+    static SectorPeak readFrom(WireReader in) {
+      return new SectorPeak(
+          readSector(in),
+          in.readInt32(),
+          in.readInt64(),
+          readTime(in),
+          in.readInt32(),
+          in.readInt64());
+    }
+
+    boolean equalsExceptForTime(SectorPeak other) {
+      return other.equals(
+          new SectorPeak(sector, edgeId, matchId, other.timeUs, phoneCount, timedOutCount));
     }
   }
 

@@ -10,7 +10,6 @@ import org.gareplay.server.edge.PhonePeak;
 import org.gareplay.server.edge.StatusWindow;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sector's lost phones must stay reported when its only edge restarts. */
 class SectorPeakTest extends ShortSegmentFixture {
@@ -72,11 +71,32 @@ class SectorPeakTest extends ShortSegmentFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "no server stores the peak", withExceptions = AssertionError.class)
   void shouldKeepLostPhonesIfAllServersRestart() {
+    restartAllServers();
+    assertThat(sampleSector(10, 0).isLost(0)).isTrue();
+  }
+
+  @Test
+  void shouldStoreThePeakOfAnEdgeThatReachesOnlyFollowers() {
+    cluster.cutLinks[VirtualCluster.EDGE][cluster.getLeaderId()] = true;
+    sampleSector(10, 900);
+    cluster.cutLinks[VirtualCluster.EDGE][cluster.getLeaderId()] = false;
+    restartAllServers();
+
+    assertThat(sampleSector(10, 0).phoneCount()).isEqualTo(900);
+  }
+
+  @Test
+  void shouldNotRestoreAnExpiredPeakAfterAllServersRestart() {
+    sampleSector(310, 120);
+    restartAllServers();
+
+    assertThat(sampleSector(10, 120).phoneCount()).isEqualTo(120);
+  }
+
+  private void restartAllServers() {
     List.of(0, 1, 2).forEach(this::restartReplica);
     restartEdge(0);
-    assertThat(sampleSector(10, 0).isLost(0)).isTrue();
   }
 
   private void restartReplica(int replicaId) {
