@@ -10,13 +10,16 @@
   there, authenticated with the signing key. Clients return it. A leader that lacks that log marks its directory as
   outdated, and leaves Raft. A receipt of a later term counts only after a majority has confirmed the leader again.
   A publisher stores each receipt beside its spool before it reports the segment, so its restart keeps the evidence.
-- **Test:** `CommitReceiptTest`; `LostReplicaTest.shouldIgnoreAFlagThatStaysInTheStartCommand`.
+  An edge stores its receipt every 100 ms, which also covers commands while no publisher runs.
+- **Test:** `CommitReceiptTest`; `EdgeReceiptTest`; `LostReplicaTest.shouldIgnoreAFlagThatStaysInTheStartCommand`.
 - **Cost:** 28 bytes per heartbeat and answer. A second use of the flag needs a start without it in between. The
-  publisher writes and syncs 37 bytes per segment, and waits for neither. A fork that acknowledged changes on both sides needs a restore.
+  publisher writes and syncs 37 bytes per segment, and waits for neither. An edge does so up to ten times per second, on its own thread;
+  if its directory is unwritable, as under an old systemd unit, it logs an error and keeps the receipt in memory. A fork that acknowledged changes on both sides needs a restore.
 
 ## What no fix can reveal
 
-Let every disk, spools included, return to a copy from time T, and every process restart. All inputs then equal those after a power loss at T, in which
+Let every disk, those of spools and edges included, return to a copy from time T, and every process restart. All inputs then equal those after a power loss at T, in which
 nothing was lost and the match must continue. A program decides alike on equal inputs. Wall clocks do not help, because a power loss can last any time.
 `CommitReceiptTest.shouldRefuseToContinueAfterEveryDiskIsReverted` is expected to fail.
-The same holds for a command after the last publisher has stopped: edges and the operator's commands store nothing, and giving them a disk was not attempted.
+The same holds if every client lost power before it stored the receipt, or is unreachable when the origin starts: an origin without clients must run too.
+Waiting for an edge's fsync before each acknowledgement would only add one more disk that can be reverted, and stop the match whenever the edges are down.

@@ -1,5 +1,8 @@
 package org.gareplay.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.gareplay.server.edge.EdgeServer;
@@ -20,11 +23,19 @@ final class EdgeCommand implements Callable<Integer> {
       description = "Index of this edge in the venue file's edges.")
   private int edgeId;
 
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description =
+          "Directory for the receipt that reveals old disks of the origin (default: edge-N).")
+  private @Nullable Path dataDirectory;
+
   @Override
   public Integer call() throws IOException {
     EdgeServer server =
         EdgeServer.start(
-            new EdgeServer.Options(deployment.readVenue(), deployment.getKeys(), edgeId));
+            new EdgeServer.Options(deployment.readVenue(), deployment.getKeys(), edgeId),
+ Objects.requireNonNullElse(dataDirectory, Path.of("edge-" + edgeId)));
     LoggerFactory.getLogger(EdgeCommand.class)
         .atInfo()
         .addKeyValue("edge_id", edgeId)

@@ -1,5 +1,6 @@
 package org.gareplay.server.edge;
 
+import java.nio.file.Path;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -75,6 +76,7 @@ public final class EdgeServer implements AutoCloseable {
   private final LongSupplier clockUs;
   private final EventLoop loop;
   private final OriginFeed feed;
+  private final @Nullable ReceiptWriter receipts;
   private volatile Set<Integer> unreachableReplicas = Set.of();
   private volatile double sectorMbps;
   private final NodeTimer nodeTimer;
@@ -88,7 +90,7 @@ public final class EdgeServer implements AutoCloseable {
   /** Null until {@link #startHttp}. */
   private volatile @Nullable HttpService httpService;
 
-  private EdgeServer(Options options) throws IOException {
+  private EdgeServer(Options options, @Nullable Path dataDirectory) throws IOException {
     VenueFile venue = options.venue();
     clockUs = options.clockUs();
     sectorMbps = venue.tower().sectorMbps();
@@ -109,13 +111,19 @@ public final class EdgeServer implements AutoCloseable {
               window.clearSamples();
               return options.nodeFactory().apply(config, new SocketHost());
             });
+    receipts = dataDirectory == null ? null : new ReceiptWriter(dataDirectory, feed);
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
     nodeTimer = new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer);
   }
 
-  /** Returns once the edge listens; it connects to the origin in the background. */
+  /** Starts an edge that keeps its commit receipt only in memory. */
   public static EdgeServer start(Options options) throws IOException {
-    EdgeServer server = new EdgeServer(options);
+    return start(options, null);
+  }
+
+  /** Returns once the edge listens; it connects to the origin in the background. */
+  public static EdgeServer start(Options options, @Nullable Path dataDirectory) throws IOException {
+    EdgeServer server = new EdgeServer(options, dataDirectory);
     try {
       // Loading the HTTP server takes most of a second, and video does not need it.
       server.connectToOrigins(options);
@@ -184,6 +192,9 @@ public final class EdgeServer implements AutoCloseable {
       http.close();
     }
     EventLoops.stopEventLoop(loop);
+    if (receipts != null) {
+      receipts.close();
+    }
   }
 
   private void startHttp(Options options) throws IOException {

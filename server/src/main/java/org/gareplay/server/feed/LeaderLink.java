@@ -18,7 +18,7 @@ public final class LeaderLink {
   private long heardAtUs;
   private long heardDirectlyAtUs = UNHEARD;
   private long wallOffsetMs;
-  private OriginMessage.CommitReceipt receipt = OriginMessage.CommitReceipt.NONE;
+  private volatile OriginMessage.CommitReceipt receipt = OriginMessage.CommitReceipt.NONE;
 
   /** A path counts as broken after {@code timeoutUs} without an answer. */
   public LeaderLink(long timeoutUs) {
@@ -57,6 +57,10 @@ public final class LeaderLink {
     if (next.supersedes(receipt)) {
       receipt = next;
     }
+  }
+
+  OriginMessage.CommitReceipt getReceipt() {
+    return receipt;
   }
 
   public void onReply(long nowUs, int senderId, OriginMessage.LeaderReply reply) {

@@ -340,6 +340,16 @@ public final class OriginFeed {
     return tickets;
   }
 
+  /** Shows the origin a receipt from an earlier run. Must precede {@link #onTimer}. */
+  public void addStoredReceipt(OriginMessage.CommitReceipt receipt) {
+    link.addReceipt(receipt);
+  }
+
+  /** Returns the latest receipt. Any thread may call this. */
+  public OriginMessage.CommitReceipt getReceipt() {
+    return link.getReceipt();
+  }
+
   public long getMalformedMessageCount() {
     return malformedMessageCount;
   }

@@ -1,5 +1,6 @@
 package org.gareplay.server.publisher;
 
+import org.gareplay.server.feed.ReceiptFile;
 import java.util.SplittableRandom;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;

@@ -1,4 +1,4 @@
-package org.gareplay.server.publisher;
+package org.gareplay.server.feed;
 
 import java.util.List;
 import org.gareplay.protocol.wire.WireReader;
@@ -8,10 +8,10 @@ import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 
 /**
- * Keeps the origin's latest commit receipt beside the spool, so that it also reveals old disks to
- * which the origin returned while the publisher was stopped.
+ * Keeps the origin's latest commit receipt on a client's disk, so that it also reveals old disks to
+ * which the origin returned while the client was stopped.
  */
-final class ReceiptFile {
+public final class ReceiptFile {
   private static final String FILE_NAME = "receipts";
   private static final String PREVIOUS_FILE_NAME = "receipts.previous";
   private static final int FORMAT_VERSION = 1;
@@ -24,7 +24,7 @@ final class ReceiptFile {
   private final Disk disk;
   private CommitReceipt latest = CommitReceipt.NONE;
 
-  ReceiptFile(Disk disk) {
+  public ReceiptFile(Disk disk) {
     this.disk = disk;
     for (String name : List.of(PREVIOUS_FILE_NAME, FILE_NAME)) {
       long size = Math.min(disk.getSize(name), MAX_FILE_BYTES);
@@ -42,12 +42,12 @@ final class ReceiptFile {
     }
   }
 
-  CommitReceipt getLatest() {
+  public CommitReceipt getLatest() {
     return latest;
   }
 
   /** Returns whether {@code receipt} was written, and thus needs a sync. */
-  boolean storeReceipt(CommitReceipt receipt) {
+  public boolean storeReceipt(CommitReceipt receipt) {
     if (!receipt.supersedes(latest) || disk.getFreeBytes() < MIN_FREE_BYTES) {
       return false;
     }

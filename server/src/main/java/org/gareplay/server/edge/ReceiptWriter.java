@@ -1,0 +1,95 @@
+package org.gareplay.server.edge;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.gareplay.server.feed.OriginFeed;
+import org.gareplay.server.feed.ReceiptFile;
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.storage.FileDisk;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps an edge's commit receipt across restarts. It writes on its own thread and only logs
+ * failures, because video does not need the edge's disk.
+ */
+final class ReceiptWriter implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ReceiptWriter.class);
+  private static final long WRITE_INTERVAL_MS = 100;
+  private static final long CLOSE_TIMEOUT_MS = 1000;
+
+  private final Path directory;
+  private final OriginFeed feed;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("receipts", true));
+  private @Nullable Disk disk;
+  private @Nullable ReceiptFile file;
+  private boolean failing;
+
+  /** Passes the stored receipt to {@code feed}, which must not have contacted the origin yet. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the executor.
+  ReceiptWriter(Path directory, OriginFeed feed) {
+    this.directory = directory;
+    this.feed = feed;
+    writeReceipt();
+    if (file != null) {
+      feed.addStoredReceipt(file.getLatest());
+    }
+    thread.scheduleWithFixedDelay(
+        this::writeReceipt, WRITE_INTERVAL_MS, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void writeReceipt() {
+    try {
+      if (disk == null) {
+        disk = new FileDisk(directory);
+      }
+      if (file == null) {
+        file = new ReceiptFile(disk);
+      }
+      if (file.storeReceipt(feed.getReceipt())) {
+        disk.beginSync();
+        disk.completeSync();
+        failing = false;
+      }
+    } catch (IOException | UncheckedIOException e) {
+      if (!failing) {
+        logger.error(
+            "Cannot store commit receipts in {}, so after a restart this edge cannot reveal old"
+                + " origin disks; pass a writable --data: {}",
+            directory,
+            e.toString());
+      }
+      failing = true;
+      // Opening the file again removes a partial frame.
+      file = null;
+    }
+  }
+
+  /** Stores the latest receipt, unless the disk hangs. */
+  @Override
+  public void close() {
+    if (thread.isShutdown()) {
+      return;
+    }
+    CompletableFuture<?> closed =
+        CompletableFuture.runAsync(this::closeDisk, thread)
+            .completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    thread.shutdown();
+    closed.join();
+  }
+
+  private void closeDisk() {
+    writeReceipt();
+    if (disk != null) {
+      disk.close();
+    }
+  }
+}
