@@ -1,12 +1,12 @@
 package org.gareplay.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.gareplay.server.edge.EdgeServer;
 import org.gareplay.server.transport.Shutdown;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,7 @@ final class EdgeCommand implements Callable<Integer> {
     EdgeServer server =
         EdgeServer.start(
             new EdgeServer.Options(deployment.readVenue(), deployment.getKeys(), edgeId),
- Objects.requireNonNullElse(dataDirectory, Path.of("edge-" + edgeId)));
+            Objects.requireNonNullElse(dataDirectory, Path.of("edge-" + edgeId)));
     LoggerFactory.getLogger(EdgeCommand.class)
         .atInfo()
         .addKeyValue("edge_id", edgeId)

@@ -77,7 +77,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
     return Objects.requireNonNullElse(exception.getMessage(), exception.toString());
   }
 
-  private static void printError(CommandLine command, String message) {
+  static void printError(CommandLine command, String message) {
     command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
   }
 }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.gareplay.server.api.VideoDownloader;
 import org.gareplay.server.ingest.Remuxer;
@@ -12,17 +14,21 @@ import org.gareplay.server.transport.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code export} command. */
 @Command(
     name = "export",
     description = {
       "Write a whole stream or a clip to a new MP4 file, without re-encoding.",
-      "Camera pauses are left out. Needs ffmpeg."
+      "Camera pauses are left out. Needs ffmpeg.",
+      "Exits with 1 if it wrote a stream without segments whose files are lost."
     })
 final class ExportCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
   @Mixin private OriginApiOptions api;
 
   @Option(names = "--stream", paramLabel = "NAME", description = "Stream name (default: live).")
@@ -53,6 +59,7 @@ final class ExportCommand implements Callable<Integer> {
     }
     String streamName = stream == null ? "live" : stream;
     ObjectNode result = Json.MAPPER.createObjectNode().put("file", file.toString());
+    List<Integer> omittedNumbers = new ArrayList<>();
     try (StagedPath staged = new StagedPath(file)) {
       VideoDownloader downloader = new VideoDownloader(api.connect(), rendition);
       if (clip == null) {
@@ -63,14 +70,21 @@ final class ExportCommand implements Callable<Integer> {
             if (clip != null) {
               downloader.downloadClip(clip, output);
             } else {
-              downloader.downloadStream(streamName, streamId, output);
+              omittedNumbers.addAll(downloader.downloadStream(streamName, streamId, output));
             }
           },
           clip == null ? null : downloader.getClipRange(clip),
           staged.getPath());
       staged.commitContent();
     }
+    if (!omittedNumbers.isEmpty()) {
+      omittedNumbers.forEach(result.putArray("omitted_segments")::add);
+      ErrorHandler.printError(
+          spec.commandLine(),
+          "%s lacks %d saved segments, because no replica could serve a file that they need; see 'gareplay status'"
+              .formatted(file, omittedNumbers.size()));
+    }
     api.printJson(result.put("bytes", Files.size(file)));
-    return 0;
+    return omittedNumbers.isEmpty() ? 0 : 1;
   }
 }

@@ -8,9 +8,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import org.gareplay.cli.TestDeployment.Result;
 import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Json;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +29,7 @@ class ExportCommandTest {
   private static TestDeployment deployment;
   private static OriginServer server;
 
+  private static final List<Integer> segmentNumbers = new ArrayList<>();
   @TempDir Path outputDirectory;
 
   @BeforeAll
@@ -40,7 +45,8 @@ class ExportCommandTest {
     publishSecond(camera, "--width=320", "--renditions-mbps=0.2");
   }
 
-  private static void publishSecond(Path camera, String width, String renditions) {
+  private static void publishSecond(Path camera, String width, String renditions)
+      throws IOException {
     Result result =
         deployment.runCommand(
             "publish",
@@ -54,6 +60,9 @@ class ExportCommandTest {
             "--segments=5",
             "--spool=" + directory.resolve("spool"));
     assertThat(result.output()).as(result.error()).hasLineCount(5);
+    for (String line : result.output().lines().toList()) {
+      segmentNumbers.add(Json.MAPPER.readTree(line).path("segment").asInt());
+    }
   }
 
   @AfterAll
@@ -121,6 +130,29 @@ class ExportCommandTest {
                     .isCloseTo(outMs - inMs, within(1.1)));
   }
 
+  /** Segment 7 is the third of the second group of pictures, so the next two depend on it. */
+  @ParameterizedTest
+  @CsvSource({"0, 5", "7, 10", "14, 15"})
+  void shouldExportTheRemainingVideoAndFailIfAFileIsLost(int firstIndex, int endIndex)
+      throws Exception {
+    Path whole = outputDirectory.resolve("whole.mp4");
+    deployment.runCommand("export", whole.toString());
+    List<String> expectedHashes = new ArrayList<>(hashFrames(whole));
+    expectedHashes.subList(6 * firstIndex, 6 * endIndex).clear();
+    Path lostFile = listSegmentFiles().get(firstIndex);
+    Path movedFile = Files.move(lostFile, outputDirectory.resolve("segment"));
+    Path file = outputDirectory.resolve("partial.mp4");
+    Result result = deployment.runCommand("export", file.toString());
+    Files.move(movedFile, lostFile);
+
+    assertThat(result.exitCode()).as(result.error()).isOne();
+    assertThat(result.error()).hasLineCount(1).contains("lacks " + (endIndex - firstIndex));
+    assertThat(Json.MAPPER.readTree(result.output()).path("omitted_segments"))
+        .extracting(JsonNode::asInt)
+        .isEqualTo(segmentNumbers.subList(firstIndex, endIndex));
+    assertThat(hashFrames(file)).isEqualTo(expectedHashes);
+  }
+
   @Test
   void shouldListThePublishersTitle() {
     assertThat(deployment.runCommand("stream", "list").output()).contains("Main camera");
@@ -147,8 +179,19 @@ class ExportCommandTest {
     assertThat(outputDirectory).isEmptyDirectory();
   }
 
+  /** Returns the files in the order in which the log names their hashes. */
+  private static List<Path> listSegmentFiles() throws IOException {
+    String logHex = HexFormat.of().formatHex(Files.readAllBytes(directory.resolve("data/log")));
+    return Directories.listEntries(directory.resolve("data")).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.startsWith("segment-"))
+        .sorted(Comparator.comparingInt(name -> logHex.indexOf(name.replace("segment-", ""))))
+        .map(directory.resolve("data")::resolve)
+        .toList();
+  }
+
   private static List<String> hashFrames(Path file) throws Exception {
-    return runProgram("ffmpeg -v error -an -f framemd5 - -i", file)
+    return runProgram("ffmpeg -v error -an -autoscale 0 -f framemd5 - -i", file)
         .lines()
         .filter(line -> !line.startsWith("#"))
         .map(line -> line.substring(line.lastIndexOf(' ')))

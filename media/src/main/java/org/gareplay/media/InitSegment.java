@@ -45,18 +45,27 @@ final class InitSegment {
 
   /** Returns {@code inherited} if {@code source} has no init segment. */
   static InitSegment parse(byte[] source, @Nullable InitSegment inherited) {
-    for (Box box : Box.parseBoxes(source)) {
-      if (box.type.equals("moov")) {
-        return new InitSegment(source, box);
-      }
-      if (box.type.equals("moof")) {
-        break;
-      }
+    Box movie = findMovieBox(source);
+    if (movie != null) {
+      return new InitSegment(source, movie);
     }
     if (inherited == null) {
       throw new MalformedMediaException("no moov box precedes the first fragment");
     }
     return inherited;
+  }
+
+  /** Returns null if {@code source} has no init segment. */
+  static @Nullable Box findMovieBox(byte[] source) {
+    for (Box box : Box.parseBoxes(source)) {
+      if (box.type.equals("moov")) {
+        return box;
+      }
+      if (box.type.equals("moof")) {
+        break;
+      }
+    }
+    return null;
   }
 
   long convertToAudioTicks(long videoTicks) {

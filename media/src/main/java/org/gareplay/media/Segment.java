@@ -61,6 +61,11 @@ public final class Segment {
     }
   }
 
+  /** Returns whether a source segment plays without its predecessor. */
+  public static boolean isIndependent(byte[] bytes) {
+    return InitSegment.findMovieBox(bytes) != null;
+  }
+
   /** Parses a source segment that starts with a key frame. */
   public static Segment parse(byte[] bytes) {
     return parse(bytes, null);

@@ -48,6 +48,15 @@ public final class OriginApiClient {
     }
   }
 
+  /** No replica served a segment, and a majority has answered that it lacks the file. */
+  static final class MissingFileException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    MissingFileException(String message) {
+      super(message);
+    }
+  }
+
   /** Sends the request of a connection. */
   private interface RequestWriter {
     void writeRequest(HttpURLConnection connection) throws IOException;
@@ -111,7 +120,14 @@ public final class OriginApiClient {
         failures.add(e);
       }
     }
-    throw failures.get(0);
+    List<String> missingFileErrors =
+        failures.stream()
+            .map(failure -> String.valueOf(failure.getMessage()))
+            .filter(message -> message.startsWith(SegmentReader.MISSING_FILE_PREFIX))
+            .toList();
+    throw 2 * missingFileErrors.size() > replicas.size()
+        ? new MissingFileException(missingFileErrors.get(0))
+        : failures.get(0);
   }
 
   /** Sends {@code body} as JSON to {@code path} below {@code /api/v1/}. */

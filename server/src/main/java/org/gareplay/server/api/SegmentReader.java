@@ -16,6 +16,9 @@ import org.gareplay.server.runtime.OriginReplica;
  * wait on the replica's event loop.
  */
 final class SegmentReader {
+  /** Starts the error by which {@link OriginApiClient} recognises a missing file. */
+  static final String MISSING_FILE_PREFIX = "this replica has no intact file of segment ";
+
   private static final int MAX_CONCURRENT_COUNT = 4;
   private static final long WAIT_TIMEOUT_SECONDS = 20;
   private static final int REPAIR_ATTEMPT_COUNT = 20;
@@ -60,17 +63,23 @@ final class SegmentReader {
                       "segment %d is not stored in rendition %d"
                           .formatted(segment.number(), segment.rendition()));
                 }
-                return Optional.ofNullable(match.readSource(segment));
+                Supplier<byte[]> source = match.readSource(segment);
+                if (source == null && match.isFileLost(segment)) {
+                  throw createMissingFileError(segment, "no peer has a copy");
+                }
+                return Optional.ofNullable(source);
               });
       if (stored.isPresent()) {
         return stored.get().get();
       }
       Thread.sleep(REPAIR_POLL_MS);
     }
-    throw new CommandException(
+    throw createMissingFileError(segment, "could not store a peer's copy");
+  }
+
+  private static CommandException createMissingFileError(SegmentId segment, String reason) {
+    return new CommandException(
         CommandResult.Status.UNAVAILABLE,
-        "this replica has no intact file of segment "
-            + segment.number()
-            + ", and could not store a peer's copy");
+        MISSING_FILE_PREFIX + segment.number() + ", and " + reason);
   }
 }

@@ -3,8 +3,11 @@ package org.gareplay.server.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Mp4Writer;
+import org.gareplay.media.Segment;
 import org.gareplay.server.ingest.Remuxer;
 import org.gareplay.server.origin.Names;
 
@@ -46,11 +49,17 @@ public final class VideoDownloader {
   /**
    * Writes all segments that are saved when the download reaches the stream's end. A {@code
    * requestedId} of 0 selects the stream that has {@code name} at the start.
+   *
+   * @return the numbers of the omitted segments: those without a file, and those that depend on one
    */
-  public void downloadStream(String name, int requestedId, OutputStream output) throws IOException {
+  public List<Integer> downloadStream(String name, int requestedId, OutputStream output)
+      throws IOException {
     int streamId = requestedId;
     String path = "streams/" + Names.checkStreamName(name) + "/segments";
     Mp4Writer writer = new Mp4Writer(output);
+    List<Integer> omittedNumbers = new ArrayList<>();
+    int writtenCount = 0;
+    boolean previousWritten = true;
     int nextNumber = 0;
     JsonNode page;
     do {
@@ -61,19 +70,36 @@ public final class VideoDownloader {
       page = response.path("segments");
       for (JsonNode segment : page) {
         int number = segment.path("segment").asInt();
-        copySegment(path + "/" + number, streamId, writer);
+        previousWritten = copySegment(path + "/" + number, streamId, writer, previousWritten);
+        if (previousWritten) {
+          writtenCount++;
+        } else {
+          omittedNumbers.add(number);
+        }
         nextNumber = number + 1;
       }
     } while (page.size() == PAGE_SIZE);
-    if (nextNumber == 0) {
-      throw new IOException("stream \"" + name + "\" has no saved segment");
+    if (writtenCount == 0) {
+      throw new IOException(
+          "stream \"%s\" has no saved segment%s"
+              .formatted(name, omittedNumbers.isEmpty() ? "" : " with the files that it needs"));
     }
+    return omittedNumbers;
   }
 
-  private void copySegment(String path, int streamId, Mp4Writer writer) throws IOException {
+  /** Returns whether the segment was written. */
+  private boolean copySegment(String path, int streamId, Mp4Writer writer, boolean previousWritten)
+      throws IOException {
     try {
-      writer.writeSegment(
-          client.downloadBytes(path + "?rendition=" + rendition + "&stream_id=" + streamId));
+      byte[] bytes =
+          client.downloadBytes(path + "?rendition=" + rendition + "&stream_id=" + streamId);
+      if (!previousWritten && !Segment.isIndependent(bytes)) {
+        return false;
+      }
+      writer.writeSegment(bytes);
+      return true;
+    } catch (OriginApiClient.MissingFileException e) {
+      return false;
     } catch (MalformedMediaException e) {
       throw new IOException(path + ": " + e.getMessage(), e);
     }

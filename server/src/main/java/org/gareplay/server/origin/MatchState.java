@@ -377,6 +377,11 @@ public final class MatchState {
     return contents == null ? null : () -> RlncContentEngine.joinContents(manifest, key, contents);
   }
 
+  /** Returns whether no replica has the file for which {@link #readSource} returned null. */
+  public boolean isFileLost(SegmentId segment) {
+    return log.isBlobLost(getLogIndex(segment));
+  }
+
   private @Nullable List<byte[]> readContents(SegmentId segment, MatchEntry entry) {
     WireReader blob = log.readBlob(getLogIndex(segment));
     if (blob == null) {

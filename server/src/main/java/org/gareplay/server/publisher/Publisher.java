@@ -1,12 +1,12 @@
 package org.gareplay.server.publisher;
 
-import org.gareplay.server.feed.ReceiptFile;
 import java.util.SplittableRandom;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.feed.LeaderLink;
+import org.gareplay.server.feed.ReceiptFile;
 import org.gareplay.server.origin.MatchClock;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.origin.OriginMessage;

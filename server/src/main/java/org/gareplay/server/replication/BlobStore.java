@@ -274,7 +274,8 @@ final class BlobStore {
         && unavailableBlobs.stream().allMatch(this::isAbsentEverywhere);
   }
 
-  private boolean isAbsentEverywhere(BlobId id) {
+  /** Returns whether every peer has answered that it lacks a blob that is missing here. */
+  boolean isAbsentEverywhere(BlobId id) {
     return absentPeerIds.getOrDefault(id, Set.of()).containsAll(context.getConfig().getPeerIds());
   }
 

@@ -363,6 +363,11 @@ public final class ReplicatedLog {
     return blobs.readBlob(getBlobId(index));
   }
 
+  /** Returns whether all peers also lack the blob for which {@link #readBlob} returned null. */
+  public boolean isBlobLost(int index) {
+    return blobs.isAbsentEverywhere(getBlobId(index));
+  }
+
   public void deleteBlob(int index) {
     blobs.deleteBlob(getBlobId(index));
   }
