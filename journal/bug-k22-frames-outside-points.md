@@ -7,7 +7,7 @@ The player's own controls, HLS and the thumbnail showed the key frame before the
 
 **Fix.** A phone cannot re-encode, and the in point needs its predecessors. `Segment.trimStart` keeps them for one tick each, without audio, so
 the timeline starts at the in point. Chromium paints the first frame before any seek, so a black key frame precedes them. Thumbnails are built the same way,
-also from the live buffer. The dashboard asks the origin for a preview that ends at the out point.
+also from the live buffer. The dashboard asks the origin for a preview that ends at the out point, and hides the picture until it has sought the in point.
 
 **Failed attempt.** A thumbnail at 5 ms still showed a cut frame: in a plain file, Chromium gives each frame its nominal duration. The page seeks to 1.5 s.
 

@@ -62,8 +62,12 @@ class ReplayEditorTest extends DashboardFixture {
 
     Locator preview = page.locator("#preview video");
     preview.evaluate("video => video.autoplay = false");
+    preview.evaluate(
+        "video => { video.onloadedmetadata = () => video.opacityBeforeSeek = getComputedStyle(video).opacity; }");
     page.getByLabel("Preview").click();
     assertThat(readFrame(preview)).as("first frame of the replay").isEqualTo(firstFrame);
+    assertThat(preview.evaluate("video => video.opacityBeforeSeek")).isEqualTo("0");
+    assertThat(preview).hasCSS("opacity", "1");
     assertThat(((Number) preview.evaluate("video => 1000 * video.duration")).intValue())
         .isCloseTo(clip.path("out_ms").asInt(), within(40));
     preview.evaluate(

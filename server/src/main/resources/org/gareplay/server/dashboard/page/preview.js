@@ -17,6 +17,9 @@ async function playClip(path, { in_ms: inMs }, signal) {
   if (signal.aborted) return;
   statusLine.textContent = '';
   // The file ends at the out point, but starts at the key frame before the in point.
+  // Browsers paint that frame before they seek.
+  video.style.opacity = inMs > 0 ? '0' : '';
+  video.addEventListener('seeked', () => (video.style.opacity = ''), { signal });
   setVideoSource(video, blob, `#t=${inMs / 1000}`);
   video.addEventListener('seeking', () => Math.round(1000 * video.currentTime) < inMs && (video.currentTime = inMs / 1000), { signal });
 }
@@ -49,6 +52,7 @@ export function showPreview(path, clip, description, buttons) {
   const { signal } = controller;
   const live = clip.kind === 'fan_feed';
   video.controls = !live;
+  video.style.opacity = '';
   statusLine.textContent = 'Loading…';
   getElement('preview-details').replaceChildren(description, ...buttons);
   preview.showModal();
