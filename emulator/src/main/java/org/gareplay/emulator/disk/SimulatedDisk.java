@@ -236,10 +236,15 @@ public final class SimulatedDisk implements Disk {
     modifiedNames.clear();
   }
 
-  /** Reports one file of the running sync as finished. Returns whether further ones remain. */
-  public boolean advanceSync() {
-    syncedFileCount++;
-    return --remainingSyncStepCount > 0;
+  public int getRemainingSyncStepCount() {
+    return remainingSyncStepCount;
+  }
+
+  /** Reports files of the running sync as finished. Returns whether further ones remain. */
+  public boolean advanceSync(int fileCount) {
+    syncedFileCount += fileCount;
+    remainingSyncStepCount -= fileCount;
+    return remainingSyncStepCount > 0;
   }
 
   @Override

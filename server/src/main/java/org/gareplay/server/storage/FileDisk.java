@@ -30,7 +30,7 @@ public final class FileDisk implements Disk {
   private static final String LOCK_FILE = "lock";
 
   /** Few, because a disk that shares its time lengthens each call, which would pass for a stall. */
-  private static final int SYNC_THREAD_COUNT = 4;
+  public static final int SYNC_THREAD_COUNT = 4;
 
   private static final int REWRITE_CHUNK_BYTES = 1 << 20;
 

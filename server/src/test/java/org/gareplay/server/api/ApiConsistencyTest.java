@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -172,6 +174,29 @@ class ApiConsistencyTest {
 
     assertThatThrownBy(() -> StreamRoutes.awaitFinalDeadlines(former, List.of(segment.get())))
         .isInstanceOf(CommandException.class);
+  }
+
+  @Test
+  void shouldRefuseASecondUploadAndOneWhoseTicketIsRevokedMeanwhile() throws Exception {
+    String token = origins.issueTicket(40);
+    byte[] video = recording.toMp4();
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort())) {
+      String header =
+          "POST /api/v1/uploads?title=Revoked HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+              .formatted(token, video.length);
+      socket.getOutputStream().write(header.getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+      HttpResponse<byte[]> second = origins.sendRequest(0, token, "POST uploads");
+      assertThat(second.statusCode()).isEqualTo(429);
+      assertThat(second.headers().firstValue("Retry-After")).isPresent();
+
+      revokeTickets("{'tokens':['" + token + "']}");
+      socket.getOutputStream().write(video);
+      assertThat(socket.getInputStream().readAllBytes()).asString().contains("HTTP/1.1 401");
+    }
+    assertThat(origins.requestAsOperator(0, "GET clips?state=pending").findValuesAsText("title"))
+        .doesNotContain("Revoked");
   }
 
   @Test

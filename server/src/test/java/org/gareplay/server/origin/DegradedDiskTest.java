@@ -79,6 +79,30 @@ class DegradedDiskTest extends ThreeReplicaFixture {
     cluster.assertPublishesWithin(6000);
   }
 
+  /** Fails if the test above is made to pass: see journal/bug-hung-follower-blocks-inclusion.md. */
+  @Test
+  void shouldLoseNothingIfTheSurvivorsRestartAfterAHungInclusion() {
+    loseReplica();
+    cluster.nodes.get(followerId).syncHanging = true;
+    cluster.advanceMs(1000);
+    SimulatedDisk oldDisk = cluster.copyDisk(leaderId);
+    cluster.startNode(lostId);
+    cluster.advanceMs(6000);
+    // The hung disk has stored none of the pending writes.
+    cluster.nodes.get(followerId).disk.cutPower();
+    IntStream.rangeClosed(0, VirtualCluster.EDGE).forEach(cluster::crashNode);
+    cluster.nodes.get(followerId).syncHanging = false;
+    cluster.replaceDisk(leaderId, oldDisk);
+    cluster.startNode(leaderId);
+    cluster.startNode(followerId);
+    cluster.advanceMs(8000);
+
+    assertThat(cluster.getProblem(followerId)).isNull();
+    assertThat(cluster.acknowledged)
+        .extracting(Manifest::segment)
+        .allMatch(cluster.getOrigin(followerId).getMatch()::isSaved);
+  }
+
   @Test
   void shouldKeepTheReserveOfAFullFollowerThatNoCommitNeeds() {
     setFreeMib(followerId, 32);

@@ -1,5 +1,8 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.media.StreamFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -63,6 +66,21 @@ class EdgeReplayTest {
     cluster.advanceMs(2000);
 
     assertThat(largeMessageCount).isOne();
+  }
+
+  /** A replay of 16 streams has 4,800 manifests even with one rendition each. */
+  @Test
+  void shouldSignTheManifestsOfALargeReplayOnlyOnce() {
+    StreamFormat format = new StreamFormat(200, 1000, List.of(800, 700, 600, 500, 400, 300, 200, 100));
+    try (VirtualCluster single = new VirtualCluster(1, 1, format)) {
+      single.chunkBytes = 100 << 7;
+      single.advanceMs(1000);
+      SegmentId first = single.acknowledged.get(0).segment();
+      MatchState match = single.getOrigin(0).getMatch();
+      SignedRecord manifest = match.signManifests(first).get(0);
+      single.advanceMs(4800 / 8 * 200);
+      assertThat(match.signManifests(first).get(0)).isSameAs(manifest);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.server.storage.FileDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -74,6 +75,12 @@ class StreamPriorityTest extends ThreeReplicaFixture {
 
     assertThat(cluster.getOrigin(leaderId).getStatus().replica().term()).isEqualTo(term);
     assertThat(publishers.get(0).nodePublisher.getSpooledSegmentCount()).isLessThan(15);
+  }
+
+  @Test
+  void shouldKeepTheLeaderIfConcurrentSyncsShareTheTimeOfSlowDisks() {
+    cluster.nodes.subList(0, 3).forEach(node -> node.concurrentSyncCount = FileDisk.SYNC_THREAD_COUNT);
+    shouldKeepTheLeaderAndTheTopStreamIfDisksSyncTooFewFiles(12_000);
   }
 
   @Test

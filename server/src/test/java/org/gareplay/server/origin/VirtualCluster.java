@@ -66,6 +66,9 @@ final class VirtualCluster implements AutoCloseable {
     /** Whether each file of a sync takes {@link #fsyncUs}, rather than all of them together. */
     boolean syncingSerially;
 
+    /** The number of serial fsync calls that share the disk's time, and thus return together. */
+    int concurrentSyncCount = 1;
+
     long sendDelayUs = 1000;
     long pausedUntilUs;
 
@@ -165,10 +168,11 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void requestDiskSync() {
+      int fileCount = Math.max(1, Math.min(concurrentSyncCount, disk.getRemainingSyncStepCount()));
       scheduleCall(
-          nowUs + fsyncUs,
+          nowUs + fileCount * fsyncUs,
           () -> {
-            if (syncHanging || (syncingSerially && disk.advanceSync())) {
+            if (syncHanging || (syncingSerially && disk.advanceSync(fileCount))) {
               requestDiskSync();
               return;
             }
