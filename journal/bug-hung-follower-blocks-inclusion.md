@@ -8,7 +8,10 @@
   `status` now names the hung disk, and the remedy: start B on an empty directory.
 - **Proof:** In one run, B and C lose power at time T. In another, B's disk hangs at T, A and C commit, all three stop, and C returns on a copy from T.
   With A unreachable, B and C start on the same bytes in both. They must resume in the first run, and lose acknowledged data if they do in the second.
-- **Rejected:** A promise in B's memory, which its restart forgets. Receipts, which reveal that loss only if their holder is reachable.
+  Nothing else tells the runs apart: B's disk stored no byte after T, a power loss can last any time, and in both runs all edges and publishers may be down.
+  So the origin can have only two of: survivors that restart unaided, safety with one old disk, and this return.
+- **Failed attempt:** The leader sent entries to A while B accepted none. That ended the hang, and the second run then lost acknowledged segments with healthy replicas.
+- **Rejected:** A promise in B's memory, which its restart forgets. Receipts, which reveal that loss only if their holder is reachable; waiting for one is no unaided restart.
 - **Test:** `DegradedDiskTest.shouldIncludeAReturnedReplicaBesideAHungFollower` is expected to fail;
-  `shouldNameTheHungDiskThatDelaysAnInclusion` passes.
+  `shouldNameTheHungDiskThatDelaysAnInclusion` passes. `shouldLoseNothingIfTheSurvivorsRestartAfterAHungInclusion` is the second run.
 - **Cost:** A replica whose fsync has run for 3 s fails `/healthz`.

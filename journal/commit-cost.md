@@ -23,3 +23,19 @@ An acknowledgement now waits for [a second commit](bug-k18-two-deadlines.md). By
 | CPU seconds of all processes | 84.9, 89.4, 91.6 | 87.8, 99.3, 104.3 |
 
 The median p50 rose by 13 %, within 1b9a51d0's range. The medians of p99 and CPU time rose by 39 % and 11 %, beyond it.
+
+## A full match
+
+Each version's own origin saved 4 hours of 16 streams in virtual time: 1,152,000 segments of 200 ms and 100 bytes. No two committed together, so each deadline has
+its own entry, which is the worst case. The unchanged programs then started on those directories, in memory, on three cores of a loaded machine.
+
+| | 1b9a51d0 | b1aa4f08 |
+|---|---|---|
+| Log entries; size | 1.15 million; 283 MB | 2.30 million; 408 MB |
+| Live heap | 207 MiB | 309 MiB |
+| A single replica's start until healthy, two runs | 17 s, 18 s | 30 s, 36 s |
+| Start of three replicas on the same cores, one run | 45 s | 78 s |
+| Restart of one of them beside a publisher, one run | 24 s | 48 s |
+
+The three-replica runs used the default heap of a host with 1 GiB, and publishing continued during the restart. By extrapolation, the log's limit
+of 2,000,000 segments needs about 520 MiB, against 350 before, so it now needs a host with 2 GiB. The manual had named no size, and now does.

@@ -93,7 +93,7 @@ final class MatchCommand {
   void startNewMatch(
       @Option(
               names = "--reset-access",
-              description = "Forget revoked season tickets and that signing.key was retired.")
+              description = "Forget revoked season tickets. A retired signing.key stays retired.")
           boolean accessReset,
       @Parameters(paramLabel = "DIR", arity = "1..*") List<Path> directories)
       throws IOException {

@@ -38,6 +38,9 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
     String seatColumn = planned ? "venue_seat" : "seat";
     sheet.checkColumns(List.of(blockColumn, seatColumn), List.of("row"), List.of());
 
+    if (!planned && !sheet.hasColumn("row")) {
+      rejectRowLikeColumns(sheet);
+    }
     List<Seat> seats = new ArrayList<>();
     Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
     sheet.forEachRow(
@@ -55,6 +58,17 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
         });
     rejectTotals(sheet, seats);
     return new SeatList(sheet, seats);
+  }
+
+  /** An ignored row column would put every seat in row 0, where a later list would miss it. */
+  private static void rejectRowLikeColumns(Spreadsheet sheet) {
+    for (String name : sheet.listColumnNames()) {
+      Spreadsheet.checkInput(
+          !ROW_LIKE_NAME.matcher(name).find(),
+          "the column "
+              + Spreadsheet.quoteCell(name)
+              + " must be named row, or be removed; remove it if tickets were already issued under this heading, because their seats are in row 0");
+    }
   }
 
   /** A row of totals can have a valid block and seat, and would get or lose that seat's ticket. */
@@ -102,11 +116,6 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
   SeatList checkRowColumn() {
     if (sheet.hasColumn("venue_seat")) {
       return this;
-    }
-    for (String name : sheet.listColumnNames()) {
-      Spreadsheet.checkInput(
-          sheet.hasColumn("row") || !ROW_LIKE_NAME.matcher(name).find(),
-          "the column " + Spreadsheet.quoteCell(name) + " must be named row, or be removed");
     }
     Set<Boolean> emptyStates = new HashSet<>();
     sheet.forEachRow(

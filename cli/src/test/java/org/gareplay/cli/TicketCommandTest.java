@@ -117,7 +117,7 @@ class TicketCommandTest {
     }
     startNewMatch("--", "--reset-access");
     assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
-    assertThat(origin.getReplica().getStatus().keyIndex()).isZero();
+    assertThat(origin.getReplica().getStatus().keyIndex()).isOne();
   }
 
   /** Runs {@code match new} once with each of {@code options}. */
@@ -147,6 +147,24 @@ class TicketCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.error()).contains("column");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ticket issue", "keygen --tickets"})
+  void shouldIssueNoTicketIfTheRowHeadingIsUnclear(String command) throws Exception {
+    Path output = directory.resolve("refused.csv");
+    String[] words = command.split(" ", -1);
+    TestDeployment.Result result =
+        deployment.runCommand(
+            words[0],
+            words[1],
+            output.toString(),
+            "--seats",
+            writeFile("Block,Row No.,Seat\n0,B,1\n"));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).contains("must be named row");
+    assertThat(output).doesNotExist();
   }
 
   @Test

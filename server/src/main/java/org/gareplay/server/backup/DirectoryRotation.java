@@ -27,7 +27,7 @@ public final class DirectoryRotation {
    * Appends {@code suffix} to the name of each directory that has been used. Changes nothing if
    * that fails for one, or if one is in use or does not belong to an origin or a publisher.
    *
-   * @param accessReset whether to drop the {@link CarriedAccess}
+   * @param accessReset whether to drop the revocations of the {@link CarriedAccess}
    * @param listener receives each old and new path
    */
   public static void rotateDirectories(
@@ -65,9 +65,8 @@ public final class DirectoryRotation {
     if (!retiredIds.isEmpty()) {
       DirectoryMarkers.writeRetiredMarker(fresh, retiredIds);
     }
-    if (!accessReset) {
-      CarriedAccess.collectRestrictions(new ReadOnlyDisk(source)).writeFile(fresh);
-    }
+    CarriedAccess carried = CarriedAccess.collectRestrictions(new ReadOnlyDisk(source));
+    (accessReset ? carried.withoutRevocations() : carried).writeFile(fresh);
     Directories.copyOwnerToEntries(source, fresh);
   }
 

@@ -62,6 +62,10 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
     return new CarriedAccess(keyRetired.get(), phoneIds);
   }
 
+  public CarriedAccess withoutRevocations() {
+    return new CarriedAccess(keyRetired, Set.of());
+  }
+
   /** Writes no file if there is nothing to carry. */
   public void writeFile(Path directory) throws IOException {
     if (keyRetired || !seasonPhoneIds.isEmpty()) {

@@ -1,13 +1,13 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.media.StreamFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +71,8 @@ class EdgeReplayTest {
   /** A replay of 16 streams has 4,800 manifests even with one rendition each. */
   @Test
   void shouldSignTheManifestsOfALargeReplayOnlyOnce() {
-    StreamFormat format = new StreamFormat(200, 1000, List.of(800, 700, 600, 500, 400, 300, 200, 100));
+    StreamFormat format =
+        new StreamFormat(200, 1000, List.of(800, 700, 600, 500, 400, 300, 200, 100));
     try (VirtualCluster single = new VirtualCluster(1, 1, format)) {
       single.chunkBytes = 100 << 7;
       single.advanceMs(1000);

@@ -1,11 +1,11 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.server.storage.FileDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.server.storage.FileDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +79,10 @@ class StreamPriorityTest extends ThreeReplicaFixture {
 
   @Test
   void shouldKeepTheLeaderIfConcurrentSyncsShareTheTimeOfSlowDisks() {
-    cluster.nodes.subList(0, 3).forEach(node -> node.concurrentSyncCount = FileDisk.SYNC_THREAD_COUNT);
+    cluster
+        .nodes
+        .subList(0, 3)
+        .forEach(node -> node.concurrentSyncCount = FileDisk.SYNC_THREAD_COUNT);
     shouldKeepTheLeaderAndTheTopStreamIfDisksSyncTooFewFiles(12_000);
   }
 
