@@ -43,6 +43,7 @@ final class ApiRouter {
 
   private final HttpService http;
   private final String adminToken;
+  private final String replicaToken;
   private final String monitorToken;
   private final byte[] ticketSecret;
   private final OriginReplica replica;
@@ -58,6 +59,7 @@ final class ApiRouter {
     this.replica = replica;
     this.http = http;
     adminToken = keys.readToken(Role.ADMIN);
+    replicaToken = keys.readToken(Role.REPLICA);
     monitorToken = keys.readToken(Role.MONITOR);
     ticketSecret = keys.readTicketSecret();
     RoutesConfig errors = http.getRoutes();
@@ -263,7 +265,7 @@ final class ApiRouter {
 
   /** Refuses only what no later state accepts: a malformed token or a revoked ticket. */
   private int identifyCaller(Context context) {
-    if (hasStaffToken(context, adminToken)) {
+    if (hasStaffToken(context, adminToken) || hasStaffToken(context, replicaToken)) {
       return Clip.OPERATOR;
     }
     Ticket ticket;

@@ -28,11 +28,14 @@ final class PeerForwarder {
 
   private final OriginReplica replica;
   private final List<String> responseHeaders;
-  private final String adminToken;
+
+  /** All peers share it, whereas their admin tokens differ during a replacement. */
+  private final String replicaAuthorization;
+
   private @Nullable HttpClient httpClient;
 
   PeerForwarder(OriginReplica replica, List<String> responseHeaders) throws IOException {
-    adminToken = replica.getOptions().keys().readToken(Role.ADMIN);
+    replicaAuthorization = "Bearer " + replica.getOptions().keys().readToken(Role.REPLICA);
     this.replica = replica;
     this.responseHeaders = responseHeaders;
   }
@@ -45,7 +48,7 @@ final class PeerForwarder {
   void forwardRequest(Context context, int peerId, byte[] body)
       throws IOException, InterruptedException {
     String query = context.queryString() == null ? "" : "?" + context.queryString();
-    String authorization = Objects.requireNonNull(context.header("Authorization"));
+    String authorization = ApiRouter.isOperator(context) ? replicaAuthorization : Objects.requireNonNull(context.header("Authorization"));
     copyResponse(
         sendRequest(peerId, context.method().name(), context.path() + query, authorization, body),
         context);
@@ -55,7 +58,7 @@ final class PeerForwarder {
   JsonNode requestAsOperator(int peerId, String method, String path, byte[] body)
       throws IOException, InterruptedException {
     HttpResponse<byte[]> response =
-        sendRequest(peerId, method, "/api/v1/" + path, "Bearer " + adminToken, body);
+        sendRequest(peerId, method, "/api/v1/" + path, replicaAuthorization, body);
     if (response.statusCode() != 200) {
       throw new IOException("replica " + peerId + " answered with " + response.statusCode());
     }
