@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import org.jspecify.annotations.Nullable;
 import io.javalin.http.Context;
 import io.javalin.http.GoneResponse;
 import io.javalin.http.Handler;
@@ -216,6 +217,11 @@ final class FeedRoutes implements AutoCloseable {
     } else {
       handler.handle(context);
     }
+  }
+
+  /** See {@link FeedHost#findFeed}. */
+  @Nullable FanFeed findFeed(String name) {
+    return host.findFeed(name);
   }
 
   private int findHostId(String name) {

@@ -134,6 +134,10 @@ public final class OriginServer implements AutoCloseable {
     return http.getPort();
   }
 
+  FeedRoutes getFeeds() {
+    return feeds;
+  }
+
   List<String> listRoutes() {
     return router.listRoutes();
   }

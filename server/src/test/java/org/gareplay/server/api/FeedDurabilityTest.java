@@ -1,5 +1,9 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.ingest.StartPoint;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
@@ -44,9 +48,7 @@ class FeedDurabilityTest {
   @BeforeEach
   void startFeed() throws Exception {
     origins = new LoopbackOrigins(directory);
-    fan = origins.issueTicket(1);
-    name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
-    origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+    startApprovedFeed(1);
   }
 
   @AfterEach
@@ -216,14 +218,7 @@ class FeedDurabilityTest {
     waitUntilPreviewAge(1500);
     origins.requestAsOperator(0, "POST clips/" + name + "/approve");
     assertThat(sendPiece(offset, Arrays.copyOfRange(VIDEO, offset, VIDEO.length))).isEqualTo(200);
-    origins.isolatedIds.add(0);
-
-    HttpResponse<byte[]> response;
-    do {
-      response = origins.sendRequest(1, fan, "DELETE feeds/" + name);
-    } while (response.statusCode() == 503);
-
-    LoopbackOrigins.parseSuccess(response);
+    LoopbackOrigins.parseSuccess(endFeedWithoutItsHost());
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(2);
     origins.isolatedIds.clear();
     for (int id = 0; id < 3; id++) {
@@ -267,6 +262,85 @@ class FeedDurabilityTest {
     assertThat(readClip().path("end_reason").asText()).doesNotContain("not saved");
     assertThat(origins.requestAsOperator(0, "GET streams").findPath("duration_ms").asInt())
         .isGreaterThan(2500);
+  }
+
+  @Test
+  void shouldWithholdStoppedVideoOfALostHostWhoseClockWasAhead() throws Exception {
+    origins.clockOffsetsUs[0] = 30_000_000;
+    restartHostAndFeed();
+    origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 2))).isEqualTo(200);
+    waitForMatchTime(4000);
+    origins.requestAsOperator(0, "POST streams/" + name + "/resume");
+    waitForMatchTime(1500);
+
+    assertThat(endFeedWithoutItsHost().statusCode()).isEqualTo(410);
+    assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isZero();
+  }
+
+  @Test
+  void shouldNotCountTheRecoveryOfABacklogTowardsTheFlushTimeout() throws Exception {
+    long id = StoredRecording.createId(origins.servers[0].getReplica().getMatchTimeMs() - 90_000, 1);
+    String route =
+        "POST feeds/%s/copy?id=%s&position_ms=0&timestamp_us=%s"
+            .formatted(name, id, StartPoint.FIRST_PICTURE);
+    byte[] backlog = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4();
+    LoopbackOrigins.parseSuccess(origins.sendRequest(0, origins.adminToken, route, backlog));
+    origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 8))).isEqualTo(200);
+    FanFeed feed = Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name));
+    feed.abort(FanFeed.STOPPED_REASON);
+
+    waitUntil(() -> countSavedSegments() > 0);
+    for (int second = 0; second < 90 && countSavedSegments() < 4; second++) {
+      feed.abortIfTimedOut(/* available= */ true);
+    }
+
+    waitUntil(() -> readClip().path("state").asText().equals("ended"));
+    assertThat(readClip().path("end_reason").asText()).isEqualTo(FanFeed.STOPPED_REASON);
+    assertThat(countSavedSegments()).isEqualTo(9);
+  }
+
+  @Test
+  void shouldServeAFeedWhileTheAdminTokenIsBeingReplaced() throws Exception {
+    Files.delete(origins.keys.path().resolve("admin.token"));
+    KeyGenerator.generateKeys(origins.keys.path(), List.of());
+    origins.adminToken = origins.keys.readToken(Role.ADMIN);
+    restartHostAndFeed();
+
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 8))).isEqualTo(200);
+    origins.requestJson(1, fan, "POST feeds/" + name + "/resume", "");
+    origins.requestAsOperator(0, "DELETE feeds/" + name);
+    waitUntil(() -> countSavedSegments() == 1);
+  }
+
+  private void restartHostAndFeed() throws Exception {
+    origins.servers[0].close();
+    origins.startServer(0);
+    waitUntil(
+        () -> origins.servers[0].getReplica().getStatus().replica().reachablePeerIds().size() == 2);
+    origins.waitUntilHealthy(0);
+    startApprovedFeed(2);
+  }
+
+  private void startApprovedFeed(int phoneId) throws Exception {
+    fan = origins.issueTicket(phoneId);
+    name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
+    origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+  }
+
+  private void waitForMatchTime(long durationMs) throws Exception {
+    long endMs = origins.servers[1].getReplica().getMatchTimeMs() + durationMs;
+    waitUntil(() -> origins.servers[1].getReplica().getMatchTimeMs() >= endMs);
+  }
+
+  private HttpResponse<byte[]> endFeedWithoutItsHost() throws Exception {
+    origins.isolatedIds.add(0);
+    HttpResponse<byte[]> response;
+    do {
+      response = origins.sendRequest(1, fan, "DELETE feeds/" + name);
+    } while (response.statusCode() == 503);
+    return response;
   }
 
   @Test

@@ -43,12 +43,15 @@ final class LoopbackOrigins implements AutoCloseable {
   /** The replicas that exchange no messages with their peers. */
   final Set<Integer> isolatedIds = ConcurrentHashMap.newKeySet();
 
+  /** What each replica adds to its monotonic clock from its next start. */
+  final long[] clockOffsetsUs = new long[3];
+
   /** Receives the replica id, on its event loop. */
   volatile BiConsumer<Integer, SignedRecord> publicationListener = (id, record) -> {};
 
   final KeyDirectory keys;
   final VenueFile venue;
-  final String adminToken;
+  String adminToken;
 
   private final Path directory;
   private final HttpClient client;
@@ -88,6 +91,7 @@ final class LoopbackOrigins implements AutoCloseable {
   }
 
   void startServer(int id) throws IOException {
+    long offsetUs = clockOffsetsUs[id];
     servers[id] =
         OriginServer.start(
             new OriginOptions(
@@ -98,7 +102,7 @@ final class LoopbackOrigins implements AutoCloseable {
                 500,
                 StartMode.NORMAL,
                 new OriginOptions.Hooks(
-                    ServerClock::getNowUs,
+                    () -> ServerClock.getNowUs() + offsetUs,
                     ServerClock::getWallClockOffsetUs,
                     record -> publicationListener.accept(id, record),
                     () -> isolatedIds.contains(id),
