@@ -3,8 +3,8 @@ package org.gareplay.server.ingest;
 /**
  * Derives from the fragment headers of an MP4 stream how long its sound and its next picture may
  * take. Without seeking, ffmpeg returns all of a fragment's pictures before its sound. It reports
- * one header per track, without naming the track, and up to 16 packets ahead of the frames. All
- * times are video time.
+ * one header per track, without naming the track, and up to 16 packets ahead of the frames. Times
+ * are video time unless stated otherwise.
  */
 final class FragmentTracker {
   static final long MAX_FRAGMENT_US = 65_000_000;
@@ -23,6 +23,12 @@ final class FragmentTracker {
   /** Covers the jitter between tracks that have separate fragments. */
   private static final long MAX_SEPARATE_JITTER_US = 500_000;
 
+  /** The real time by which a separate fragment's sound may be later than ever before. */
+  private static final long SOUND_TIMEOUT_US = 200_000;
+
+  /** Below {@link #MAX_TRACK_OFFSET_US}, so that a drift between the tracks is seen in time. */
+  private static final long MIN_LATE_SOUND_US = 100_000;
+
   private long videoEndUs;
   private long headerUs;
   private long audioArrivalUs;
@@ -30,6 +36,19 @@ final class FragmentTracker {
   private long longestFragmentUs;
   private long shortestFragmentUs = Long.MAX_VALUE;
   private int fragmentCount;
+  private long headerIntervalUs;
+
+  /** The time across the latest three headers, which is one fragment of each separate track. */
+  private long headerPeriodUs;
+
+  private boolean headerSinceSound;
+  private boolean soundAbsent;
+  private long waitedSincePictureUs;
+  private long longestSoundWaitUs;
+
+  /** The sound up to this time is overdue. */
+  private long overdueEndUs;
+
   private boolean frameSinceHeader = true;
   private boolean soundReceived;
 
@@ -50,6 +69,9 @@ final class FragmentTracker {
       fragmentCount++;
       shortestFragmentUs = Math.min(shortestFragmentUs, fragmentUs);
     }
+    headerPeriodUs = headerIntervalUs + fragmentUs;
+    headerIntervalUs = fragmentUs;
+    headerSinceSound = true;
     multiplexed |= !frameSinceHeader;
     singleTrack = fragmentUs > MAX_HEADER_LEAD_US;
     frameSinceHeader = false;
@@ -58,17 +80,28 @@ final class FragmentTracker {
 
   void addPicture(long endUs) {
     videoEndUs = endUs;
+    waitedSincePictureUs = 0;
     frameSinceHeader = true;
     recordFragment(endUs - headerUs);
   }
 
-  /** {@code skewUs} is the distance between the block and the latest picture. */
-  void addAudio(long skewUs) {
+  /** Reports the real time for which the next header, picture or sound was awaited. */
+  void addWait(long waitedUs) {
+    waitedSincePictureUs += waitedUs;
+  }
+
+  /** {@code lagUs} is the latest picture's timestamp minus the block's. */
+  void addAudio(long lagUs) {
+    if (lagUs > MIN_LATE_SOUND_US) {
+      longestSoundWaitUs = Math.max(longestSoundWaitUs, waitedSincePictureUs);
+    }
+    headerSinceSound = false;
+    soundAbsent = false;
     audioIntervalUs = videoEndUs > audioArrivalUs ? videoEndUs - audioArrivalUs : audioIntervalUs;
     audioArrivalUs = videoEndUs;
     frameSinceHeader = true;
     soundReceived = true;
-    recordFragment(Math.min(audioIntervalUs, skewUs));
+    recordFragment(Math.min(audioIntervalUs, Math.abs(lagUs)));
   }
 
   long getLongestFragmentUs() {
@@ -79,10 +112,28 @@ final class FragmentTracker {
   long getSoundDelayUs() {
     long separateDelayUs = longestFragmentUs + MAX_SEPARATE_JITTER_US;
     if (!multiplexed && (soundReceived || videoEndUs <= separateDelayUs)) {
-      return separateDelayUs;
+      return Math.min(separateDelayUs, videoEndUs - overdueEndUs);
     }
     return Math.max(
         MAX_HEADER_LEAD_US, singleTrack ? 0 : videoEndUs - headerUs + MAX_TRACK_OFFSET_US);
+  }
+
+  /**
+   * Returns the real time without any frame after which to call {@link #expireSound}, or 0 for
+   * never. Nothing announces the sound of separate fragments, so it is absent if it does not follow
+   * a complete fragment of pictures as soon as it used to. Two fragments show how soon that is.
+   */
+  long getSoundTimeoutUs() {
+    long expectedUs = soundAbsent ? headerIntervalUs : headerPeriodUs;
+    boolean complete = videoEndUs - headerUs >= expectedUs - MAX_TRACK_OFFSET_US;
+    return !multiplexed && complete && fragmentCount > 3
+        ? longestSoundWaitUs + SOUND_TIMEOUT_US
+        : 0;
+  }
+
+  void expireSound() {
+    soundAbsent = headerSinceSound;
+    overdueEndUs = videoEndUs - MAX_TRACK_OFFSET_US;
   }
 
   /** Returns how long a healthy source may need to record its next fragment. */
