@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +32,7 @@ public record CameraInput(
     Duration stallTimeout) {
   public static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(CameraInput.class);
   private static final List<String> LISTENER_SCHEMES = List.of("rtmp", "srt", "tcp");
 
   /** These bind all interfaces, whatever the URL's host, unless {@code localaddr} is set. */
@@ -79,17 +82,25 @@ public record CameraInput(
           && PICTURE_WITH_PERCENT_SIGN.matcher(file.getAbsolutePath()).matches()) {
         input = input.withOptions(List.of("-f", "image2", "-pattern_type", "none"));
       }
+      if (TruncationCheck.isTruncated(file.toPath())) {
+        LOGGER.atWarn().addKeyValue("input", location).log("the file is truncated");
+      }
       VideoProbe probe = VideoProbe.probeInput(input);
       seekable = probe.seekable();
-      input = input.withAudio(probe.audioStream(), audioChannels);
+      input = probe.adaptInput(input, audioChannels);
     } else if ("lavfi".equals(ffmpegFormat)) {
       input = Input.ofStream(location, true, options, location);
     } else if (url != null) {
-      input = resolveUrl(url, options).withOptions(Input.LOW_DELAY_OPTIONS);
+      input =
+          resolveUrl(url, options)
+              .withOptions(Input.LOW_DELAY_OPTIONS)
+              .withOptions("mpeg".equals(ffmpegFormat) ? Input.PROGRAM_STREAM_OPTIONS : List.of())
+              .withDecoderOptions(AspectRatioOptions.getOptions());
     } else if (file.exists() || ffmpegFormat != null) {
       input =
           Input.ofStream(location, true, options, location)
               .withOptions(Input.LOW_DELAY_OPTIONS)
+              .withDecoderOptions(AspectRatioOptions.getOptions())
               .withStallTimeout(stallTimeout, /* passive= */ false);
     } else {
       // A URL without its scheme still has its password.
@@ -100,7 +111,7 @@ public record CameraInput(
         audioTrack != null && audioTrack > 0
             ? input.withAudioTrack(audioTrack, audioChannels)
             : input.withAudio(audioTrack == null ? input.audioStream() : null, audioChannels);
-    return input.withOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
+    return input.withVideo(null).withDecoderOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {

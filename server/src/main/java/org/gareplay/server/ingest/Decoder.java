@@ -26,6 +26,7 @@ final class Decoder implements AutoCloseable {
   static final int BYTES_PER_SAMPLE = 4;
 
   static final String UNUSABLE_AUDIO = " has audio that ffmpeg cannot decode";
+  static final String SEVERAL_VARIANTS = " has several variants";
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
@@ -52,6 +53,11 @@ final class Decoder implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   record Frame(DecoderLog.Event event, byte[] bytes, long waitedUs) {}
 
+  /** Runs on the reader's thread while the input is silent. */
+  interface IdleAction {
+    void runAction() throws IOException;
+  }
+
   private final Input input;
   private final AudioSocket socket = new AudioSocket();
   private final FfmpegProcess process;
@@ -70,9 +76,12 @@ final class Decoder implements AutoCloseable {
   private long maxPauseUs;
   private long waitedNs;
   private long frameWaitNs;
+  private long idleTimeoutNs;
+  private @Nullable IdleAction idleAction;
   private final TrackMonitor tracks;
   private long earliestTimestampUs = Long.MAX_VALUE;
   private volatile long decodedUs;
+  private volatile boolean audioMapped = true;
   private volatile boolean ended;
   private volatile boolean exhausted;
   private @Nullable Duration stallTimeout;
@@ -109,6 +118,12 @@ final class Decoder implements AutoCloseable {
     maxPauseUs = pauseUs;
   }
 
+  /** Runs {@code action} once if the next {@link #readFrame} waits for {@code timeoutUs}, unless that is 0. */
+  void setIdleAction(long timeoutUs, IdleAction action) {
+    idleTimeoutNs = 1000 * timeoutUs;
+    idleAction = timeoutUs == 0 ? null : action;
+  }
+
   /** Returns the input's stream if its URL is {@code pipe:0}. */
   OutputStream getStandardInput() {
     return process.getStandardInput();
@@ -126,6 +141,11 @@ final class Decoder implements AutoCloseable {
   /** Returns a value that changes when the input's audio tracks may have changed. */
   int getAudioHash() {
     return audioHash.get();
+  }
+
+  /** Returns whether the sound is that of the selected track. Valid after the first frame. */
+  boolean isAudioMapped() {
+    return audioMapped;
   }
 
   boolean hasEndedCleanly() {
@@ -210,7 +230,16 @@ final class Decoder implements AutoCloseable {
         Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
     long startNs = System.nanoTime();
     try {
-      return events.takeItem(limit.toNanos() - waitedNs);
+      IdleAction action = idleAction;
+      if (action != null && idleTimeoutNs - frameWaitNs < limit.toNanos() - waitedNs) {
+        try {
+          return events.takeItem(idleTimeoutNs - frameWaitNs);
+        } catch (TimeoutException idle) {
+          idleAction = null;
+          action.runAction();
+        }
+      }
+      return events.takeItem(limit.toNanos() - waitedNs - (System.nanoTime() - startNs));
     } catch (TimeoutException e) {
       throw new InvalidVideoException(
           input.name() + " sent no picture for " + limit.toMillis() / 1000.0 + " s");
@@ -238,13 +267,17 @@ final class Decoder implements AutoCloseable {
         throw new InvalidVideoException(input.name() + " has an audio frame of over 60 s");
       }
       recordTimestamp(sound.timestampUs());
-      return takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
+      byte[] samples = takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
+      return audioMapped ? samples : null;
     }
     if (event instanceof DecoderLog.FragmentHeader) {
       return new byte[0];
     }
     if (event instanceof DecoderLog.Opened opened) {
       source = opened.source();
+      if (input.videoStream() == null && source.isSegmented() && source.videoCount() > 1) {
+        throw new InvalidVideoException(input.name() + SEVERAL_VARIANTS);
+      }
       if (input.selectsAudioTrack() && !input.findsAudio(source)) {
         reportMissingAudio("track");
       }
@@ -260,6 +293,8 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
       throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
+    } else if (event instanceof DecoderLog.UnmappedAudio) {
+      audioMapped = false;
     } else if (event instanceof DecoderLog.MissingChannel) {
       reportMissingAudio("channel");
     } else if (event instanceof DecoderLog.UndeclaredAudio
@@ -315,6 +350,7 @@ final class Decoder implements AutoCloseable {
   private static List<String> buildArguments(
       Input input, VideoFormat format, DecoderLog log, String audioUrl) {
     List<String> arguments = input.toArguments();
+    arguments.addAll(0, input.decoderOptions());
     // -copyts turns off ffmpeg's own repair of timestamps, which only some containers get.
     arguments.addAll(0, formatArguments("-nostdin -nostats -copyts -filter_threads 2"));
     // Only this level reports the headers of MP4 fragments.
@@ -323,9 +359,10 @@ final class Decoder implements AutoCloseable {
     arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
     arguments.addAll(
         formatArguments(
-            "-map 0:V:0 -vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
+            "-map %s -vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
                 + " -f rawvideo -flush_packets 1 pipe:1",
-            buildVideoFilters(format, log)));
+            Objects.requireNonNullElse(input.videoStream(), Input.FIRST_VIDEO),
+            buildVideoFilters(input, format, log)));
     arguments.addAll(List.of("-map", input.audioStream() == null ? "1:a" : input.audioStream()));
     arguments.addAll(
         formatArguments(
@@ -335,14 +372,16 @@ final class Decoder implements AutoCloseable {
     return arguments;
   }
 
-  private static String buildVideoFilters(VideoFormat format, DecoderLog log) {
+  private static String buildVideoFilters(Input input, VideoFormat format, DecoderLog log) {
     String size =
         "w='2*max(1,round(min(%1$s,%2$s*dar)/2))':h='2*max(1,round(min(%2$s,%1$s/dar)/2))'"
             .formatted(format.width(), format.height());
     return String.join(
         ",",
         // Slow-motion recordings have up to 240 frames per second, which need not all be scaled.
-        "select='not(between(t-prev_selected_t,1e-6,0.45/" + format.maxFramesPerSecond() + "))'",
+        // The first timestamp of RTP is wrong, so it must not remove the second picture.
+        "select='lt(n,%s)+not(between(t-prev_selected_t,1e-6,0.45/%s))'"
+            .formatted(input.url().matches("rts?ps?://.*") ? 2 : 1, format.maxFramesPerSecond()),
         "yadif=deint=interlaced",
         log.getVideoFilters(),
         // Equal matrices leave Y'CbCr values to the ColourConverter.

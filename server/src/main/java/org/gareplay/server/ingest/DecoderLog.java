@@ -55,6 +55,10 @@ final class DecoderLog {
   private static final Pattern MISSING_CHANNEL =
       Pattern.compile("Pure channel mapping detected: (\\d{1,2} )?M");
 
+  private static final Pattern UNMAPPED_AUDIO =
+      Pattern.compile(
+          FfmpegProcess.LOG_CONTEXT + "\\[verbose] Stream map '.{0,20}' matches no streams; ignoring");
+
   private static final String FRAGMENT_HEADER = ", using it for dts";
 
   /** libsrt writes to standard error itself. */
@@ -69,6 +73,9 @@ final class DecoderLog {
 
   /** The selected audio track has no decoder. */
   record UnusableAudio() implements Event {}
+
+  /** The selected audio track is absent or left out, so ffmpeg has selected another one. */
+  record UnmappedAudio() implements Event {}
 
   /** The audio track lacks a selected channel, which is silent instead. */
   record MissingChannel() implements Event {}
@@ -164,6 +171,8 @@ final class DecoderLog {
       listener.accept(new ProgramChange());
     } else if (line.endsWith(FRAGMENT_HEADER)) {
       listener.accept(new FragmentHeader());
+    } else if (UNMAPPED_AUDIO.matcher(line).lookingAt()) {
+      listener.accept(new UnmappedAudio());
     } else if (MISSING_CHANNEL.matcher(line).find()) {
       listener.accept(new MissingChannel());
     }

@@ -61,7 +61,9 @@ public final class FfmpegCamera implements Camera {
   private @Nullable String reportedProblem;
   private boolean everOpened;
   private int lateTrackCount;
-  private boolean muted;
+  private Input connection;
+  private boolean audioOptional;
+  private boolean lateProgramStreamTrack;
   private int unusableAudioHash;
   private volatile boolean knownLive;
   private volatile boolean closed;
@@ -73,6 +75,7 @@ public final class FfmpegCamera implements Camera {
       Input input, @Nullable InputUrl rtmpUrl, VideoFormat format, Repetition repetition)
       throws IOException {
     this.input = input;
+    connection = input;
     this.format = format;
     this.repetition = repetition;
     listener =
@@ -80,7 +83,7 @@ public final class FfmpegCamera implements Camera {
             ? null
             : RtmpListener.startListener(rtmpUrl, Objects.requireNonNull(input.stallTimeout()));
     try {
-      pipeline = startPipeline(input);
+      pipeline = startPipeline();
     } catch (IOException e) {
       closeListener();
       throw e;
@@ -147,7 +150,7 @@ public final class FfmpegCamera implements Camera {
         Decoder decoder = pipeline.getDecoder();
         everOpened |= decoder.isOpened();
         knownLive |= decoder.isOpened() && !decoder.isFinite();
-        boolean audioChanged = muted && decoder.getAudioHash() != unusableAudioHash;
+        boolean audioChanged = isMuted() && decoder.getAudioHash() != unusableAudioHash;
         if (audioChanged) {
           decoder.close(); // The encoders still complete their segment.
         }
@@ -158,6 +161,7 @@ public final class FfmpegCamera implements Camera {
           return paceChunk(chunk, decoder);
         }
         if (isFinite()) {
+          audioOptional = false;
           if (repetition == Repetition.NEVER || !reopenInput(input)) {
             return null;
           }
@@ -167,6 +171,12 @@ public final class FfmpegCamera implements Camera {
       } catch (InvalidVideoException | EncoderFailedException e) {
         problem = String.valueOf(e.getMessage());
         everOpened |= pipeline.getDecoder().isOpened();
+        if (problem.equals(input.name() + Decoder.SEVERAL_VARIANTS)) {
+          if (!reopenInput(selectVariant())) {
+            return null;
+          }
+          continue;
+        }
         if (repetition != Repetition.AFTER_END_OR_FAILURE
             && (input.stallTimeout() == null
                 || (!everOpened && PERMANENT_ERROR.matcher(problem).find()))) {
@@ -208,16 +218,39 @@ public final class FfmpegCamera implements Camera {
   private Input adaptInput(String problem) {
     boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
-    if (problem.endsWith(Decoder.UNUSABLE_AUDIO) && !muted) {
+    lateProgramStreamTrack |= lateTrackCount > 0 && pipeline.getDecoder().getSource().isProgramStream();
+    boolean wasOptional = audioOptional;
+    audioOptional = problem.endsWith(Decoder.UNUSABLE_AUDIO) && connection.audioStream() != null;
+    if (audioOptional) {
       unusableAudioHash = pipeline.getDecoder().getAudioHash();
-      return input.withAudio(null, AudioChannels.FIRST_PAIR);
+      // A listener's next sender may be another one, whose audio can be decoded.
+      return wasOptional
+          ? input.withAudio(null, AudioChannels.FIRST_PAIR)
+          : input.withUsableAudioOnly();
     }
-    return lateTrackCount > 1 ? input.withOptions(LONG_PROBE_OPTIONS) : input;
+    if (lateTrackCount > 1) {
+      return input.withOptions(LONG_PROBE_OPTIONS);
+    }
+    return input.withOptions(lateProgramStreamTrack ? Input.PROGRAM_STREAM_OPTIONS : List.of());
   }
 
-  private Pipeline startPipeline(Input connection) throws IOException {
+  private Input selectVariant() throws IOException {
+    pipeline.close();
+    try {
+      return VariantSelector.selectVariant(connection);
+    } catch (InvalidVideoException e) {
+      LOGGER.atWarn().addKeyValue("reason", e.getMessage()).log("publishing the first variant");
+      return connection.withVideo(Input.FIRST_VIDEO);
+    }
+  }
+
+  private boolean isMuted() {
+    return audioOptional
+        && (connection.audioStream() == null || !pipeline.getDecoder().isAudioMapped());
+  }
+
+  private Pipeline startPipeline() throws IOException {
     Pipeline started = new Pipeline(connection, format, repeatFilter, null);
-    muted = connection.audioStream() == null && input.audioStream() != null;
     if (listener != null) {
       listener.setOutput(started.getDecoder().getStandardInput());
     }
@@ -239,14 +272,15 @@ public final class FfmpegCamera implements Camera {
   }
 
   /** Returns false if the camera has been closed. */
-  private boolean reopenInput(Input connection) throws IOException {
+  private boolean reopenInput(Input next) throws IOException {
+    connection = next;
     pipeline.close();
     Pacer.sleepUntil(openedNs + MIN_RETRY_INTERVAL.toNanos());
     synchronized (this) {
       if (closed) {
         return false;
       }
-      pipeline = startPipeline(connection);
+      pipeline = startPipeline();
     }
     openedNs = System.nanoTime();
     // A source that is ahead of real time gains no further lead by reconnecting.
@@ -264,6 +298,7 @@ public final class FfmpegCamera implements Camera {
   private void reportRecovery() {
     if (reportedProblem != null) {
       reportedProblem = null;
+      boolean muted = isMuted();
       (muted ? LOGGER.atWarn() : LOGGER.atInfo())
           .addKeyValue("input", input.name())
           .log(

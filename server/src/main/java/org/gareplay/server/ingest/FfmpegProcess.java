@@ -33,8 +33,13 @@ final class FfmpegProcess implements AutoCloseable {
   static final String NO_COLOUR_VARIABLE = "AV_LOG_FORCE_NOCOLOR";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
+
+  /** Excludes a hint, and the effects of {@link Input#withUsableAudioOnly} and {@link AspectRatioOptions}. */
   private static final Pattern ERROR_LINE =
-      Pattern.compile(LOG_CONTEXT + "\\[(error|fatal)] (?!Did you mean)(.{0,1000})");
+      Pattern.compile(
+          LOG_CONTEXT
+              + "\\[(error|fatal)] "
+              + "(?!Did you mean|Parsed 'usable only'|Codec \\(\\w+\\) not on whitelist)(.{0,1000})");
 
   /** A URL may hold a password or a stream key. */
   private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");
@@ -44,7 +49,7 @@ final class FfmpegProcess implements AutoCloseable {
 
   private static final int MIN_LIBRARY_VERSION = 59_027;
   private static final int MAX_LINE_LENGTH = 1 << 16;
-  private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
+  private static final Map<String, Integer> SUPPORTED_PROGRAMS = new ConcurrentHashMap<>();
 
   /** Empty for a program that this system cannot confine. */
   private static final Map<String, Optional<Executable>> EXECUTABLES = new ConcurrentHashMap<>();
@@ -143,9 +148,11 @@ final class FfmpegProcess implements AutoCloseable {
     process.onExit().join();
   }
 
-  private static void checkVersion(String program) throws IOException {
-    if (SUPPORTED_PROGRAMS.contains(program)) {
-      return;
+  /** Returns 1000 times the major version of libavformat plus its minor version. */
+  static int checkVersion(String program) throws IOException {
+    Integer known = SUPPORTED_PROGRAMS.get(program);
+    if (known != null) {
+      return known;
     }
     String output;
     try (InputStream stream = startProcess(List.of(program, "-version"), null).getInputStream()) {
@@ -155,11 +162,12 @@ final class FfmpegProcess implements AutoCloseable {
     if (!version.find()) {
       throw new FfmpegMissingException(program + " -version reports no version");
     }
-    if (Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2))
-        < MIN_LIBRARY_VERSION) {
+    int number = Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2));
+    if (number < MIN_LIBRARY_VERSION) {
       throw new FfmpegMissingException(output.split(" Copyright|\\R", 2)[0] + " is too old");
     }
-    SUPPORTED_PROGRAMS.add(program);
+    SUPPORTED_PROGRAMS.put(program, number);
+    return number;
   }
 
   /** A trial run keeps a failure of the sandbox from being blamed on a fan's video. */

@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param name how error messages refer to it
  * @param trusted whether error messages may quote ffmpeg; false for a fan's input
  * @param options the options that precede {@code -i}
+ * @param decoderOptions further such options, which ffprobe does not get
+ * @param videoStream the argument of {@code -map} that selects the picture; null for the first one,
+ *     unless the source has variants for the {@link VariantSelector}
  * @param audioStream the argument of {@code -map} that selects the sound; null for silence
  * @param audioTrack the number from 1 of that stream if the operator chose it, or else 0
  * @param audioChannels the published channels of that stream
@@ -23,13 +27,17 @@ record Input(
     String name,
     boolean trusted,
     List<String> options,
+    List<String> decoderOptions,
     String url,
+    @Nullable String videoStream,
     @Nullable String audioStream,
     int audioTrack,
     AudioChannels audioChannels,
     boolean live,
     @Nullable Duration stallTimeout,
     boolean listening) {
+  static final String FIRST_VIDEO = "0:V:0";
+
   /** Selects the first audio track, if there is one. */
   static final String ANY_AUDIO = "0:a:0?";
 
@@ -40,17 +48,20 @@ record Input(
   static final List<String> LOW_DELAY_OPTIONS =
       List.of("-analyzeduration", "200000", "-max_probe_packets", "8", "-thread_type", "slice");
 
+  /** MPEG-PS declares no tracks, and at a low bitrate its first pack holds seconds of video. */
+  static final List<String> PROGRAM_STREAM_OPTIONS = List.of("-analyzeduration", "3M");
+
   /** Names a file so that ffmpeg cannot read it as an option or a URL. */
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
     String url = "file:" + file.toAbsolutePath();
     return new Input(
-        name, trusted, options, url, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, false, null, false);
+        name, trusted, options, List.of(), url, FIRST_VIDEO, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, false, null, false);
   }
 
   /** Returns a live input that may pause for any time, and that is not opened again. */
   static Input ofStream(String name, boolean trusted, List<String> options, String url) {
     return new Input(
-        name, trusted, options, url, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, true, null, false);
+        name, trusted, options, List.of(), url, FIRST_VIDEO, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, true, null, false);
   }
 
   Input withAudio(@Nullable String stream, AudioChannels channels) {
@@ -60,7 +71,7 @@ record Input(
   /** Selects a track, numbered from 1, or else none: ffmpeg would choose any that it may read. */
   Input withAudioTrack(int number, AudioChannels channels) {
     return withAudio("0:a:" + (number - 1) + "?", channels, number)
-        .withOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
+        .withDecoderOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
   }
 
   boolean selectsAudioTrack() {
@@ -72,39 +83,37 @@ record Input(
     return audioStream != null && source.audioIndexes().size() >= Math.max(1, audioTrack);
   }
 
+  /** Leaves out the selected audio track if the probe cannot decode it. */
+  Input withUsableAudioOnly() {
+    return withDecoderOptions(List.of("-discard:a", "all", "-discard:a:u", "default"));
+  }
+
+  Input withVideo(@Nullable String stream) {
+    return withStreams(stream, audioStream, audioChannels, audioTrack);
+  }
+
   private Input withAudio(@Nullable String stream, AudioChannels channels, int track) {
-    return new Input(
-        name, trusted, options, url, stream, track, channels, live, stallTimeout, listening);
+    return withStreams(videoStream, stream, channels, track);
+  }
+
+  private Input withStreams(@Nullable String video, @Nullable String audio, AudioChannels channels, int track) {
+    return new Input(name, trusted, options, decoderOptions, url, video, audio, track, channels, live, stallTimeout, listening);
   }
 
   Input withStallTimeout(Duration timeout, boolean passive) {
-    return new Input(
-        name,
-        trusted,
-        options,
-        url,
-        audioStream,
-        audioTrack,
-        audioChannels,
-        live,
-        timeout,
-        passive);
+    return new Input(name, trusted, options, decoderOptions, url, videoStream, audioStream, audioTrack, audioChannels, live, timeout, passive);
   }
 
   Input withOptions(List<String> additionalOptions) {
-    List<String> all = new ArrayList<>(options);
-    all.addAll(additionalOptions);
-    return new Input(
-        name,
-        trusted,
-        all,
-        url,
-        audioStream,
-        audioTrack,
-        audioChannels,
-        live,
-        stallTimeout,
-        listening);
+    return addOptions(additionalOptions, List.of());
+  }
+
+  Input withDecoderOptions(List<String> additionalOptions) {
+    return addOptions(List.of(), additionalOptions);
+  }
+
+  private Input addOptions(List<String> common, List<String> decoderOnly) {
+    return new Input(name, trusted, Stream.concat(options.stream(), common.stream()).toList(), Stream.concat(decoderOptions.stream(), decoderOnly.stream()).toList(), url, videoStream, audioStream, audioTrack, audioChannels, live, stallTimeout, listening);
   }
 
   /** Returns the options and the URL in a new mutable list. */

@@ -178,6 +178,7 @@ final class Pipeline implements AutoCloseable {
       latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
       synchroniser.setAudioAge(hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
       handleWait(frame.waitedUs());
+      fragments.addWait(frame.waitedUs());
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
         continue;
       }
@@ -202,11 +203,15 @@ final class Pipeline implements AutoCloseable {
         fragments.addHeader();
       }
       decoder.setMaxPause(fragmented ? fragments.getMaxPauseUs() : 0);
+      // A feed's pieces may end anywhere, and its accepted sound must be saved.
+      if (input.stallTimeout() != null && hasFragmentedAudio() && !decoder.isFinite()) {
+        decoder.setIdleAction(fragments.getSoundTimeoutUs(), synchroniser::expireSound);
+      }
     }
   }
 
   private boolean hasAudio() {
-    return input.findsAudio(decoder.getSource());
+    return input.findsAudio(decoder.getSource()) && decoder.isAudioMapped();
   }
 
   private boolean hasFragmentedAudio() {
@@ -276,7 +281,7 @@ final class Pipeline implements AutoCloseable {
         .convertPicture(bytes, format.width(), format.height());
     pictures.add(new HeldPicture(picture, bytes));
     if (ladder.isDone()
-        || findDeclaredRate().isPresent()
+        || (findDeclaredRate().isPresent() && (pictures.size() > 1 || !decoder.getSource().isRtp()))
         || pictures.size() == RATE_SAMPLE_PICTURE_COUNT) {
       writePictures();
     }
@@ -284,6 +289,9 @@ final class Pipeline implements AutoCloseable {
 
   private void writePictures() throws IOException {
     if (!ladder.isDone() && !pictures.isEmpty()) {
+      if (decoder.getSource().isRtp() && pictures.size() > 1) {
+        inferFirstTimestamp();
+      }
       int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
       EncoderLadder encoders =
           new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
@@ -296,6 +304,18 @@ final class Pipeline implements AutoCloseable {
     for (HeldPicture picture = pictures.poll(); picture != null; picture = pictures.poll()) {
       synchroniser.addPicture(picture.event().timestampUs(), picture.bytes());
     }
+  }
+
+  /** Replaces the timestamp that ffmpeg has invented, which could displace the second picture. */
+  private void inferFirstTimestamp() {
+    HeldPicture first = pictures.removeFirst();
+    int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
+    long timestampUs = pictures.getFirst().event().timestampUs() - 1_000_000 / framesPerSecond;
+    DecoderLog.Picture event = first.event();
+    pictures.addFirst(
+        new HeldPicture(
+            new DecoderLog.Picture(timestampUs, event.colours(), event.framesPerSecond()),
+            first.bytes()));
   }
 
   private OptionalInt findDeclaredRate() {

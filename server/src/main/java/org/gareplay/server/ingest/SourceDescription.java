@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
  * @param sizeKnown whether the input has a length in bytes, which a live stream lacks
  * @param mp4 whether the video is in MP4, also within HLS or DASH
  * @param fragmentBrand whether the MP4 brands announce fragments
+ * @param videoCount the number of video tracks, among which a playlist's variants may repeat one
  * @param audioIndexes the stream index of each audio track
  */
 record SourceDescription(
@@ -23,6 +24,7 @@ record SourceDescription(
     boolean sizeKnown,
     boolean mp4,
     boolean fragmentBrand,
+    int videoCount,
     List<Integer> audioIndexes) {
   private static final Pattern FORMAT = Pattern.compile("\\[info] Input #0, (\\w+)");
   private static final Pattern DURATION =
@@ -37,7 +39,7 @@ record SourceDescription(
       Pattern.compile("\\[info] +compatible_brands: \\w{0,80}(iso[5-9]|dash|cmf|msdh|piff)");
 
   static final SourceDescription UNKNOWN =
-      new SourceDescription("", 0, false, false, false, List.of());
+      new SourceDescription("", 0, false, false, false, 0, List.of());
 
   /** Adds one line of the log. Metadata can imitate lines, but precedes the true duration. */
   SourceDescription withLine(String line) {
@@ -45,7 +47,7 @@ record SourceDescription(
       Matcher name = FORMAT.matcher(line);
       return name.lookingAt()
           ? new SourceDescription(
-              name.group(1), 0, false, name.group(1).equals("mov"), false, List.of())
+              name.group(1), 0, false, name.group(1).equals("mov"), false, 0, List.of())
           : this;
     }
     Matcher duration = DURATION.matcher(line);
@@ -57,6 +59,7 @@ record SourceDescription(
           line.endsWith(" kb/s"),
           mp4,
           fragmentBrand,
+          videoCount,
           audioIndexes);
     }
     Matcher stream = STREAM.matcher(line);
@@ -71,6 +74,7 @@ record SourceDescription(
         sizeKnown,
         mp4 || (track && isSegmented() && SAMPLE_ENTRY.matcher(line).find()),
         fragmentBrand || FRAGMENT_BRAND.matcher(line).lookingAt(),
+        videoCount + (track && stream.group(2).equals("Video") ? 1 : 0),
         List.copyOf(indexes));
   }
 
@@ -86,7 +90,17 @@ record SourceDescription(
 
   /** Returns whether a muxer may collect audio, and send it after the pictures that it covers. */
   boolean hasBatchedAudio() {
-    return List.of("mpegts", "mpeg", "hls", "rtsp", "rtp", "sdp").contains(format);
+    return isRtp() || List.of("mpegts", "mpeg", "hls").contains(format);
+  }
+
+  /** Returns whether the video arrives in RTP, whose first timestamp ffmpeg's parser loses. */
+  boolean isRtp() {
+    return List.of("rtsp", "rtp", "sdp").contains(format);
+  }
+
+  /** Returns whether the input is MPEG-PS, whose packs hold more frames the lower the bitrate is. */
+  boolean isProgramStream() {
+    return format.equals("mpeg");
   }
 
   /** Returns whether the format has no timestamps, so that ffmpeg assumes 25 frames per second. */

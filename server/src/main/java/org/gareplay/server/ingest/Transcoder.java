@@ -40,7 +40,7 @@ public final class Transcoder {
     Duration maxDuration = Duration.ofMillis((long) maxSegmentCount * limits.stream().segmentMs());
     AudioChannels channels = probe.surround() ? AudioChannels.MIX : AudioChannels.FIRST_PAIR;
     try (Pipeline pipeline =
-        new Pipeline(input.withAudio(probe.audioStream(), channels), probe.fitFormat(limits))) {
+        new Pipeline(probe.adaptInput(input, channels), probe.fitFormat(limits))) {
       pipeline
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));

@@ -32,6 +32,9 @@ record VideoProbe(
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** ffmpeg declares this in an AVI stream whose header it cannot update. */
+  private static final long UNKNOWN_AVI_FRAME_COUNT = 1 << 30;
+
   /** Reads as much as the largest upload, and keeps none of it in memory. */
   private static final List<String> DEEP_PROBE_OPTIONS =
       FfmpegProcess.formatArguments(
@@ -39,11 +42,11 @@ record VideoProbe(
           UploadNormaliser.MAX_UPLOAD_BYTES);
 
   static VideoProbe probeInput(Input input) throws IOException {
-    JsonNode result = runProbe(input, TIMEOUT);
+    JsonNode result = runProbe(input);
     if (result.findValuesAsText("codec_type").contains("audio")
         && chooseAudio(result.path("streams")).isMissingNode()) {
       // The track may start after the default probe's 5 s.
-      result = runProbe(input.withOptions(DEEP_PROBE_OPTIONS), TIMEOUT);
+      result = runProbe(input.withOptions(DEEP_PROBE_OPTIONS));
     }
     String format = result.at("/format/format_name").asText();
     // The tty demuxer renders any text file as a video.
@@ -67,13 +70,17 @@ record VideoProbe(
     }
   }
 
+  static JsonNode runProbe(Input input) throws IOException {
+    return runProbe(input, TIMEOUT);
+  }
+
   private static JsonNode runProbe(Input input, Duration timeout) throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(
         FfmpegProcess.formatArguments(
             "-of json -show_entries stream=index,codec_type,width,height,sample_aspect_ratio"
                 + ",duration,nb_frames,r_frame_rate,sample_fmt,channels,codec_name,channel_layout"
-                + ":stream_side_data=rotation"
+                + ":stream_side_data=rotation:stream_tags=variant_bitrate"
                 + ":stream_disposition=default,attached_pic:format=format_name,size"));
     try (FfmpegProcess process =
         new FfmpegProcess("ffprobe", arguments, !input.trusted(), line -> {}, () -> {})
@@ -82,6 +89,14 @@ record VideoProbe(
       process.checkExit(input);
       return JSON.readTree(output);
     }
+  }
+
+  /** Returns {@code input} with this file's audio track. */
+  Input adaptInput(Input input, AudioChannels channels) throws IOException {
+    // The other containers declare one aspect ratio.
+    return input
+        .withAudio(audioStream, channels)
+        .withDecoderOptions(seekable ? List.of() : AspectRatioOptions.getOptions());
   }
 
   /** Returns {@code limits} with the size that fits this video. */
@@ -95,6 +110,7 @@ record VideoProbe(
 
   private static VideoProbe describeVideo(JsonNode stream, JsonNode audio, String format) {
     double framesPerSecond = parseRatio(stream.path("r_frame_rate"), Double.POSITIVE_INFINITY);
+    long frameCount = stream.path("nb_frames").asLong();
     return new VideoProbe(
         stream.path("width").asInt(),
         stream.path("height").asInt(),
@@ -102,7 +118,7 @@ record VideoProbe(
         Math.abs(stream.findPath("rotation").asInt() % 180) == 90,
         Math.min(
             stream.path("duration").asDouble(),
-            stream.path("nb_frames").asDouble() / framesPerSecond),
+            frameCount == UNKNOWN_AVI_FRAME_COUNT ? 0 : frameCount / framesPerSecond),
         audio.isMissingNode() ? null : "0:" + audio.path("index").asInt(),
         audio.path("channel_layout").asText().startsWith("5.1")
             && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()),

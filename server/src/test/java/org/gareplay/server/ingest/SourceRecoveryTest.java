@@ -1,5 +1,9 @@
 package org.gareplay.server.ingest;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.net.SocketException;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -108,11 +112,7 @@ class SourceRecoveryTest {
 
   @Test
   void publishesVideoWhoseAudioHasNoDecoder() throws IOException {
-    byte[] stream =
-        new String(createStream(3, "-f matroska"), StandardCharsets.ISO_8859_1)
-            .replace("A_AAC", "A_XYZ")
-            .getBytes(StandardCharsets.ISO_8859_1);
-    try (TestSender sender = new TestSender(stream);
+    try (TestSender sender = new TestSender(createUndecodableAudio(""));
         Camera camera = sender.openCamera()) {
       sender.endConnection();
       assertThat(readSegments(camera, 1).getDurationMs()).isEqualTo(2000);
@@ -207,7 +207,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("The short probe may end before ffmpeg knows the variants' sizes")
   void publishesTheLargestVariantOfAPlaylist() throws IOException {
     createStream(2, "-vf scale=64:36,lut=y=16 -f mpegts");
     Files.move(directory.resolve("stream"), directory.resolve("small.ts"));
@@ -221,16 +220,57 @@ class SourceRecoveryTest {
           "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n" + variant + ".ts\n#EXT-X-ENDLIST\n");
     }
     Files.writeString(directory.resolve("master.m3u8"), master);
+    checkWhiteVariant("master.m3u8", "#.#.");
+  }
+
+  /** Only the variant with the full HD picture is white, and only its own sound is audible. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "mpegts|v:0,agroup:x v:1,agroup:y v:2,agroup:x a:0,agroup:x a:1,agroup:y",
+        "fmp4|a:0,agroup:x a:1,agroup:y v:2,agroup:x v:0,agroup:x v:1,agroup:y"
+      })
+  void publishesTheVariantUpToFullHdWithItsAudioGroup(String segmentType, String variants)
+      throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            FfmpegProcess.formatArguments(
+                "-f lavfi -i color=s=64x36:r=5:d=2 -f lavfi -i color=white:s=1920x1080:r=5:d=2"
+                    + " -f lavfi -i color=s=2560x1440:r=5:d=2 -f lavfi -i anullsrc=d=2"
+                    + " -f lavfi -i sine=d=2 -map 0 -map 1 -map 2 -map 3 -map 4%s-f hls"
+                    + " -hls_segment_type %s -master_pl_name master.m3u8 -var_stream_map",
+                TestVideos.H264, segmentType));
+    arguments.addAll(List.of(variants, directory.resolve("variant%v.m3u8").toString()));
+    try (FfmpegProcess process = new FfmpegProcess("ffmpeg", arguments)) {
+      assertThat(process.awaitFailure()).isNull();
+    }
+
+    checkWhiteVariant("master.m3u8", "####");
+  }
+
+  @Test
+  void publishesTheLargestRepresentationOfDash() throws IOException {
+    TestVideos.createVideo(
+        directory.resolve("manifest.mpd"),
+        "-f lavfi -i color=s=64x36:d=2 -f lavfi -i color=white:s=160x90:d=2 -f lavfi -i sine=d=2"
+            + " -map 0 -map 1 -map 2"
+            + TestVideos.H264);
+
+    checkWhiteVariant("manifest.mpd", "####");
+  }
+
+  private void checkWhiteVariant(String playlistName, String expectedSound) throws IOException {
     try (TestWebServer server =
             new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)));
         Camera camera =
             FfmpegCamera.open(
-                new CameraInput(server.getUrl("master.m3u8?token=1"), null, false),
+                new CameraInput(server.getUrl(playlistName + "?token=1"), null, false),
                 TestVideos.SMALL_FORMAT)) {
       Path result = TestVideos.saveRecording(directory, readSegments(camera, 1));
 
       assertThat(TestVideos.readPixel(result, 0.5, 0.5)[0]).isGreaterThan(200);
-      assertThat(TestVideos.describeSound(result)).isEqualTo("#.#.");
+      assertThat(TestVideos.describeSound(result)).isEqualTo(expectedSound);
     }
   }
 
@@ -249,45 +289,25 @@ class SourceRecoveryTest {
     }
   }
 
-  @Test
-  void followsAChangeOfAspectRatio() throws IOException {
-    checkChangeOfAspectRatio(/* overridden= */ false);
-  }
-
-  @Test
-  @ExpectedToFail("ffmpeg 9 overwrites each frame's aspect ratio with the one that it probed")
-  void followsAChangeOfAspectRatioThatFfmpegOverrides() throws IOException {
-    checkChangeOfAspectRatio(/* overridden= */ true);
-  }
-
-  /** Runs if the installed ffmpeg treats the frames' aspect ratio as {@code overridden} says. */
-  private void checkChangeOfAspectRatio(boolean overridden) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"libx264,false", "mpeg2video,false", "libx264,true"})
+  void followsAChangeOfAspectRatio(String codec, boolean file) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    stream.write(createStream(1, "-f mpegts"));
-    stream.write(createStream(5, "-vf lut=y=255,setdar=1 -output_ts_offset 1 -f mpegts"));
-    Path file = Files.write(directory.resolve("stream"), stream.toByteArray());
-    List<String> arguments = List.of("-i", "file:" + file, "-vf", "showinfo", "-f", "null", "-");
-    CompletableFuture<Boolean> changeReported = new CompletableFuture<>();
-    FfmpegProcess probe =
-        new FfmpegProcess(
-            "ffmpeg",
-            arguments,
-            /* confined= */ false,
-            line -> {
-              if (line.contains(" sar:9/16 ")) {
-                changeReported.complete(true);
-              }
-            },
-            () -> changeReported.complete(false));
-    try (probe) {
-      assumeThat(changeReported.join()).isNotEqualTo(overridden);
-    }
+    String muxer = " -f mpegts -c:v " + codec;
+    stream.write(createStream(1, muxer));
+    stream.write(createStream(5, "-vf lut=y=255,setdar=4/3 -output_ts_offset 1" + muxer));
+    Path path = Files.write(directory.resolve("stream"), stream.toByteArray());
     try (TestSender sender = new TestSender(stream.toByteArray());
-        Camera camera = sender.openCamera()) {
+        Camera camera =
+            file
+                ? FfmpegCamera.open(
+                    new CameraInput(path.toString(), null, false), TestVideos.SMALL_FORMAT)
+                : sender.openCamera()) {
       readSegments(camera, 1);
-      Path square = TestVideos.saveRecording(directory, readSegments(camera, 1));
-      assertThat(TestVideos.readPixel(square, 0.1, 0.5)[0]).isLessThan(20);
-      assertThat(TestVideos.readPixel(square, 0.3, 0.5)[0]).isGreaterThan(200);
+      Path narrow = TestVideos.saveRecording(directory, readSegments(camera, 1));
+
+      assertThat(TestVideos.readPixel(narrow, 0.05, 0.5)[0]).isLessThan(20);
+      assertThat(TestVideos.readPixel(narrow, 0.2, 0.5)[0]).isGreaterThan(200);
     }
   }
 
@@ -351,6 +371,47 @@ class SourceRecoveryTest {
               TestVideos.describeSound(
                   TestVideos.saveRecording(directory, readSegments(camera, 8))))
           .contains("#");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mpeg,1", ",2"})
+  void findsTheAudioOfSlowMpegPs(@Nullable String format, int expectedRequestCount) throws IOException {
+    byte[] stream = createStream(30, "-c:a mp2 -f mpeg");
+    AtomicInteger requestCount = new AtomicInteger();
+    try (TestWebServer server =
+            new TestWebServer(
+                true,
+                name -> {
+                  requestCount.incrementAndGet();
+                  return stream;
+                });
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("camera"), format, false), TestVideos.SMALL_FORMAT)) {
+      Path result = TestVideos.saveRecording(directory, readSegments(camera, 3));
+
+      assertThat(NumberedVideo.describeTone(result)).contains("#####.....".repeat(3));
+      assertThat(requestCount).hasValue(expectedRequestCount);
+    }
+  }
+
+  /** The sender is silent after the first fragment that lacks its sound. */
+  @Test
+  void publishesAFragmentWhoseSeparateSoundIsAbsent() throws IOException {
+    byte[] stream =
+        createStream(
+            5, "-af atrim=0:3.9 -movflags empty_moov+frag_keyframe+separate_moof+skip_trailer -f mp4");
+    try (TestSender sender = new TestSender(stream);
+        Pipeline pipeline =
+            new Pipeline(
+                new CameraInput(sender.getUrl(), null, false).resolveInput(),
+                TestVideos.SMALL_FORMAT)) {
+      for (int durationMs = 0; durationMs < 4400; ) {
+        durationMs += Objects.requireNonNull(pipeline.readChunk()).getDurationMs();
+      }
+
+      assertThat(pipeline.getDecoder().hasEnded()).isFalse();
     }
   }
 
@@ -420,6 +481,68 @@ class SourceRecoveryTest {
       assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording.get())))
           .isEqualTo("....#.#.");
     }
+  }
+
+  @Test
+  void keepsTheSenderThatFollowsOneWithUndecodableAudio() throws Exception {
+    int port = LiveSourceTest.findFreePort();
+    byte[] undecodable = createUndecodableAudio("");
+    byte[] decodable = createStream(4, "-f mpegts");
+    try (Camera camera = LiveSourceTest.openListener("tcp://127.0.0.1:" + port)) {
+      FutureTask<Recording> recording = new FutureTask<>(() -> readSegments(camera, 2));
+      new Thread(recording).start();
+      for (byte[] stream : List.of(undecodable, decodable)) {
+        try (Socket sender = TestSender.connectWhenListening(port)) {
+          sender.getOutputStream().write(stream);
+          sender.shutdownOutput();
+          assertThat(sender.getInputStream().read()).isNegative();
+        } catch (SocketException reset) {
+          assertThat(stream).isSameAs(undecodable);
+        }
+      }
+
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording.get())))
+          .isEqualTo("#.#.#.#.");
+    }
+  }
+
+  @Test
+  void publishesNoOtherTrackInsteadOfUndecodableAudio() throws IOException {
+    try (TestSender sender =
+            new TestSender(createUndecodableAudio("-map 0 -map 1 -map 1 -c:a:1 mp2"));
+        Camera camera = sender.openCamera()) {
+      sender.endConnection();
+
+      assertThat(
+              TestVideos.describeSound(
+                  TestVideos.saveRecording(directory, readSegments(camera, 1))))
+          .isEqualTo("....");
+    }
+  }
+
+  @Test
+  void endsWithARecordingWhoseAudioTrackIsSelected() throws IOException {
+    byte[] file = createStream(2, "-f mpegts");
+    try (TestWebServer server = new TestWebServer(false, name -> file);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(
+                    server.getUrl("goal.ts"),
+                    null,
+                    false,
+                    false,
+                    1,
+                    AudioChannels.FIRST_PAIR,
+                    CameraInput.DEFAULT_STALL_TIMEOUT),
+                TestVideos.SMALL_FORMAT)) {
+      assertThat(readSegments(camera, 2).getDurationMs()).isEqualTo(2000);
+    }
+  }
+
+  private byte[] createUndecodableAudio(String options) throws IOException {
+    return new String(createStream(3, options + " -f matroska"), StandardCharsets.ISO_8859_1)
+        .replace("A_AAC", "A_XYZ")
+        .getBytes(StandardCharsets.ISO_8859_1);
   }
 
   private byte[] createStream(int seconds, String options) throws IOException {

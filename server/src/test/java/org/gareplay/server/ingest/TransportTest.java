@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -73,6 +74,8 @@ class TransportTest {
         "SRT|2|mpegts",
         "UDP|0|mpegts",
         "RTSP|0|flv",
+        "RTSP|0|mp4 -bf 2",
+        "RTSP|0|mov -c:a pcm_mulaw -ar 8000",
         "HTTP|0|flv",
         "HTTP|0|mp4 -movflags faststart",
         "HTTP|0|" + FRAGMENTS + "200k",
@@ -95,15 +98,16 @@ class TransportTest {
     Path source = createSource(audioStartSeconds, muxer);
     Path result = TestVideos.saveRecording(directory, transferVideo(transport, source));
     List<Integer> indexes = NumberedVideo.readFrameIndexes(result).subList(0, 180);
-    if (transport == Transport.RTSP) {
-      // ffmpeg invents the timestamp of the first RTP picture, which can displace the second.
-      assertThat(indexes).startsWith(0).containsSequence(IntStream.range(2, 180).boxed().toList());
-    } else {
-      assertThat(indexes).isEqualTo(IntStream.range(0, 180).boxed().toList());
-    }
+    assertThat(indexes).isEqualTo(IntStream.range(0, 180).boxed().toList());
     assertThat(NumberedVideo.describeTone(result))
         .startsWith(
             ".".repeat(10 * audioStartSeconds) + "#####.....".repeat(6 - audioStartSeconds));
+  }
+
+  @Test
+  @ExpectedToFail("The short probe ends within the first pack, before any audio")
+  void keepsTheFirstConnectionOfSlowMpegPs() throws Exception {
+    keepsEveryFrameAndTheTone(Transport.TCP, 0, "mpeg -c:a mp2");
   }
 
   @Test
