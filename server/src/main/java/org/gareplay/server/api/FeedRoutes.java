@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import org.jspecify.annotations.Nullable;
 import io.javalin.http.Context;
 import io.javalin.http.GoneResponse;
 import io.javalin.http.Handler;
@@ -20,6 +19,7 @@ import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts, fills, resumes and ends fans' live cameras. The catalogue names the replica that

@@ -48,7 +48,10 @@ final class PeerForwarder {
   void forwardRequest(Context context, int peerId, byte[] body)
       throws IOException, InterruptedException {
     String query = context.queryString() == null ? "" : "?" + context.queryString();
-    String authorization = ApiRouter.isOperator(context) ? replicaAuthorization : Objects.requireNonNull(context.header("Authorization"));
+    String authorization =
+        ApiRouter.isOperator(context)
+            ? replicaAuthorization
+            : Objects.requireNonNull(context.header("Authorization"));
     copyResponse(
         sendRequest(peerId, context.method().name(), context.path() + query, authorization, body),
         context);

@@ -38,7 +38,10 @@ final class AspectRatioOptions {
       List<String> probed =
           names.stream().filter(name -> !VARIABLE_RATIO_DECODERS.contains(name)).toList();
       return List.of(
-          "-codec_whitelist", String.join(",", probed), "-codec_whitelist:v", String.join(",", names));
+          "-codec_whitelist",
+          String.join(",", probed),
+          "-codec_whitelist:v",
+          String.join(",", names));
     }
   }
 }

@@ -1,7 +1,5 @@
 package org.gareplay.server.ingest;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What ffmpeg reads. Only operators may choose these values.
@@ -111,7 +111,9 @@ public record CameraInput(
         audioTrack != null && audioTrack > 0
             ? input.withAudioTrack(audioTrack, audioChannels)
             : input.withAudio(audioTrack == null ? input.audioStream() : null, audioChannels);
-    return input.withVideo(null).withDecoderOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
+    return input
+        .withVideo(null)
+        .withDecoderOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {

@@ -118,7 +118,10 @@ final class Decoder implements AutoCloseable {
     maxPauseUs = pauseUs;
   }
 
-  /** Runs {@code action} once if the next {@link #readFrame} waits for {@code timeoutUs}, unless that is 0. */
+  /**
+   * Runs {@code action} once if the next {@link #readFrame} waits for {@code timeoutUs}, unless
+   * that is 0.
+   */
   void setIdleAction(long timeoutUs, IdleAction action) {
     idleTimeoutNs = 1000 * timeoutUs;
     idleAction = timeoutUs == 0 ? null : action;

@@ -57,7 +57,8 @@ final class DecoderLog {
 
   private static final Pattern UNMAPPED_AUDIO =
       Pattern.compile(
-          FfmpegProcess.LOG_CONTEXT + "\\[verbose] Stream map '.{0,20}' matches no streams; ignoring");
+          FfmpegProcess.LOG_CONTEXT
+              + "\\[verbose] Stream map '.{0,20}' matches no streams; ignoring");
 
   private static final String FRAGMENT_HEADER = ", using it for dts";
 

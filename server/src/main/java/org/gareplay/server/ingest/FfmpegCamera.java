@@ -218,7 +218,8 @@ public final class FfmpegCamera implements Camera {
   private Input adaptInput(String problem) {
     boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
-    lateProgramStreamTrack |= lateTrackCount > 0 && pipeline.getDecoder().getSource().isProgramStream();
+    lateProgramStreamTrack |=
+        lateTrackCount > 0 && pipeline.getDecoder().getSource().isProgramStream();
     boolean wasOptional = audioOptional;
     audioOptional = problem.endsWith(Decoder.UNUSABLE_AUDIO) && connection.audioStream() != null;
     if (audioOptional) {

@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +33,10 @@ final class FfmpegProcess implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
 
-  /** Excludes a hint, and the effects of {@link Input#withUsableAudioOnly} and {@link AspectRatioOptions}. */
+  /**
+   * Excludes a hint, and the effects of {@link Input#withUsableAudioOnly} and {@link
+   * AspectRatioOptions}.
+   */
   private static final Pattern ERROR_LINE =
       Pattern.compile(
           LOG_CONTEXT

@@ -1,10 +1,10 @@
 package org.gareplay.server.ingest;
 
-import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +55,35 @@ record Input(
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
     String url = "file:" + file.toAbsolutePath();
     return new Input(
-        name, trusted, options, List.of(), url, FIRST_VIDEO, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, false, null, false);
+        name,
+        trusted,
+        options,
+        List.of(),
+        url,
+        FIRST_VIDEO,
+        ANY_AUDIO,
+        0,
+        AudioChannels.FIRST_PAIR,
+        false,
+        null,
+        false);
   }
 
   /** Returns a live input that may pause for any time, and that is not opened again. */
   static Input ofStream(String name, boolean trusted, List<String> options, String url) {
     return new Input(
-        name, trusted, options, List.of(), url, FIRST_VIDEO, ANY_AUDIO, 0, AudioChannels.FIRST_PAIR, true, null, false);
+        name,
+        trusted,
+        options,
+        List.of(),
+        url,
+        FIRST_VIDEO,
+        ANY_AUDIO,
+        0,
+        AudioChannels.FIRST_PAIR,
+        true,
+        null,
+        false);
   }
 
   Input withAudio(@Nullable String stream, AudioChannels channels) {
@@ -96,12 +118,37 @@ record Input(
     return withStreams(videoStream, stream, channels, track);
   }
 
-  private Input withStreams(@Nullable String video, @Nullable String audio, AudioChannels channels, int track) {
-    return new Input(name, trusted, options, decoderOptions, url, video, audio, track, channels, live, stallTimeout, listening);
+  private Input withStreams(
+      @Nullable String video, @Nullable String audio, AudioChannels channels, int track) {
+    return new Input(
+        name,
+        trusted,
+        options,
+        decoderOptions,
+        url,
+        video,
+        audio,
+        track,
+        channels,
+        live,
+        stallTimeout,
+        listening);
   }
 
   Input withStallTimeout(Duration timeout, boolean passive) {
-    return new Input(name, trusted, options, decoderOptions, url, videoStream, audioStream, audioTrack, audioChannels, live, timeout, passive);
+    return new Input(
+        name,
+        trusted,
+        options,
+        decoderOptions,
+        url,
+        videoStream,
+        audioStream,
+        audioTrack,
+        audioChannels,
+        live,
+        timeout,
+        passive);
   }
 
   Input withOptions(List<String> additionalOptions) {
@@ -113,7 +160,19 @@ record Input(
   }
 
   private Input addOptions(List<String> common, List<String> decoderOnly) {
-    return new Input(name, trusted, Stream.concat(options.stream(), common.stream()).toList(), Stream.concat(decoderOptions.stream(), decoderOnly.stream()).toList(), url, videoStream, audioStream, audioTrack, audioChannels, live, stallTimeout, listening);
+    return new Input(
+        name,
+        trusted,
+        Stream.concat(options.stream(), common.stream()).toList(),
+        Stream.concat(decoderOptions.stream(), decoderOnly.stream()).toList(),
+        url,
+        videoStream,
+        audioStream,
+        audioTrack,
+        audioChannels,
+        live,
+        stallTimeout,
+        listening);
   }
 
   /** Returns the options and the URL in a new mutable list. */

@@ -98,7 +98,9 @@ record SourceDescription(
     return List.of("rtsp", "rtp", "sdp").contains(format);
   }
 
-  /** Returns whether the input is MPEG-PS, whose packs hold more frames the lower the bitrate is. */
+  /**
+   * Returns whether the input is MPEG-PS, whose packs hold more frames the lower the bitrate is.
+   */
   boolean isProgramStream() {
     return format.equals("mpeg");
   }

@@ -141,7 +141,10 @@ final class Synchroniser {
     previousPicture = picture;
   }
 
-  /** Replaces the missing sound of the pictures so far; see {@link FragmentTracker#getSoundTimeoutUs}. */
+  /**
+   * Replaces the missing sound of the pictures so far; see {@link
+   * FragmentTracker#getSoundTimeoutUs}.
+   */
   void expireSound() throws IOException {
     Output started = output;
     if (fragments != null && started != null && previousPicture != null) {

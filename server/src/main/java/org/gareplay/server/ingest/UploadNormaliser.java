@@ -36,6 +36,10 @@ public final class UploadNormaliser {
       throw new InvalidVideoException(
           "the upload has " + Files.size(file) + " bytes; the limit is " + MAX_UPLOAD_BYTES);
     }
+    if (TruncationCheck.isTruncated(file)) {
+      throw new InvalidVideoException(
+          "the upload is truncated after " + Files.size(file) + " bytes; send the complete file");
+    }
     // The probe's limit is higher, so that the error for an 8K recording can name its resolution.
     VideoProbe probe = VideoProbe.probeInput(createInput(file, 4 * MAX_PIXEL_COUNT));
     if ((long) probe.width() * probe.height() > MAX_PIXEL_COUNT) {

@@ -1,9 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.transport.Role;
-import org.gareplay.server.transport.KeyGenerator;
-import org.gareplay.server.ingest.StartPoint;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
@@ -21,12 +17,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.Role;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -280,7 +280,8 @@ class FeedDurabilityTest {
 
   @Test
   void shouldNotCountTheRecoveryOfABacklogTowardsTheFlushTimeout() throws Exception {
-    long id = StoredRecording.createId(origins.servers[0].getReplica().getMatchTimeMs() - 90_000, 1);
+    long id =
+        StoredRecording.createId(origins.servers[0].getReplica().getMatchTimeMs() - 90_000, 1);
     String route =
         "POST feeds/%s/copy?id=%s&position_ms=0&timestamp_us=%s"
             .formatted(name, id, StartPoint.FIRST_PICTURE);

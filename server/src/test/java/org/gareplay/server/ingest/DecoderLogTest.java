@@ -25,7 +25,8 @@ class DecoderLogTest {
     log.parseLine("[info] Input #1, lavfi, from '" + log.getSecondInput() + "':");
     assertThat(events)
         .containsExactly(
-            new DecoderLog.Opened(new SourceDescription("flv", 0, false, false, false, 0, List.of())));
+            new DecoderLog.Opened(
+                new SourceDescription("flv", 0, false, false, false, 0, List.of())));
   }
 
   @Test

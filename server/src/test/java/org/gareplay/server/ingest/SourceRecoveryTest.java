@@ -1,33 +1,30 @@
 package org.gareplay.server.ingest;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.net.SocketException;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A camera that stalls fails these tests by their timeout. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -376,7 +373,8 @@ class SourceRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({"mpeg,1", ",2"})
-  void findsTheAudioOfSlowMpegPs(@Nullable String format, int expectedRequestCount) throws IOException {
+  void findsTheAudioOfSlowMpegPs(@Nullable String format, int expectedRequestCount)
+      throws IOException {
     byte[] stream = createStream(30, "-c:a mp2 -f mpeg");
     AtomicInteger requestCount = new AtomicInteger();
     try (TestWebServer server =
@@ -401,7 +399,8 @@ class SourceRecoveryTest {
   void publishesAFragmentWhoseSeparateSoundIsAbsent() throws IOException {
     byte[] stream =
         createStream(
-            5, "-af atrim=0:3.9 -movflags empty_moov+frag_keyframe+separate_moof+skip_trailer -f mp4");
+            5,
+            "-af atrim=0:3.9 -movflags empty_moov+frag_keyframe+separate_moof+skip_trailer -f mp4");
     try (TestSender sender = new TestSender(stream);
         Pipeline pipeline =
             new Pipeline(

@@ -13,7 +13,9 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import javax.imageio.ImageIO;
 import org.gareplay.media.LayerChunk;
@@ -35,6 +37,7 @@ class UploadNormaliserTest {
         "-f lavfi -i sine=d=0.2 -c:a pcm_s16le -f mov",
         "-f lavfi -i sine=d=0.6 -f mp4",
         "-f lavfi -i sine=d=0.5 -live 1 -f webm",
+        "-seekable 0 -f avi",
         "-f mpegts"
       })
   void keepsVideoDurationWithAnyAudioAndContainer(String options) throws IOException {
@@ -190,6 +193,39 @@ class UploadNormaliserTest {
   void acceptsUploadOfMaximumDuration(String frameRate) throws IOException {
     Path upload = createUpload("-f lavfi -i color=s=16x16:d=64:r=" + frameRate + " -f mp4");
     assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isEqualTo(64_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mp4",
+        "mp4 -movflags faststart",
+        "mov -movflags faststart",
+        "mp4 -movflags empty_moov -frag_duration 200k",
+        "matroska",
+        "matroska -live 1 -cluster_time_limit 200",
+        "avi",
+        "avi -seekable 0",
+        "mpegts",
+        "mpegts -mpegts_m2ts_mode 1"
+      })
+  void rejectsTruncatedUpload(String muxer) throws IOException {
+    Path upload = createUpload(NumberedVideo.formatSource(1, 0) + "-f " + muxer);
+    byte[] bytes = Files.readAllBytes(upload);
+    assertThat(TruncationCheck.isTruncated(upload)).isFalse();
+
+    for (int percent : List.of(40, 65, 90)) {
+      Files.write(upload, Arrays.copyOf(bytes, bytes.length * percent / 100 | 1));
+      assertRejected(upload, "is truncated");
+    }
+  }
+
+  @Test
+  void acceptsAVendorTrailerAfterTheLastBox() throws IOException {
+    Path upload = createUpload(NumberedVideo.formatSource(1, 0) + "-f mp4");
+    Files.writeString(upload, "trailer of a camera vendor", StandardOpenOption.APPEND);
+
+    assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isBetween(950, 1100);
   }
 
   @Test
