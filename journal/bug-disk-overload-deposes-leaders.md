@@ -7,5 +7,5 @@
 - **Fix:** Stalls and ranks use the duration of single fsync calls. A segment counts as at least 128 KiB of the 8 MiB in flight. Every event checks for delays.
   That alone held the top stream's delay to 1.4 s, but saved only four of the streams. The files of a sync are therefore synced four at a time.
   With sixteen, each call took over 1 s on a disk that shares its time, and the elections returned, as the independent review showed.
-- **Test:** `StreamPriorityTest.shouldKeepTheLeaderAndTheTopStreamIfDisksSyncTooFewFiles`, `FileDiskTest.shouldSyncFourFilesAtATime`; `shouldKeepTheLeaderIfConcurrentSyncsShareTheTimeOfSlowDisks`, which fails with sixteen.
+- **Test:** `StreamPriorityTest.shouldKeepTheLeaderAndTheTopStreamIfDisksSyncTooFewFiles`; `shouldKeepTheLeaderIfConcurrentSyncsShareTheTimeOfSlowDisks`, which fails with sixteen.
 - **Cost:** At most 64 segments are being committed.
