@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the leader's changes of content keys and revocations. */
 final class AccessPlanner {
+  /** The replacements after a backup that a seat's first revocation after the restore covers. */
+  private static final int MAX_UNKNOWN_REPLACEMENT_COUNT = 16;
+
   private final OriginHost host;
   private final MatchState state;
   private final AccessState access;
@@ -79,6 +82,11 @@ final class AccessPlanner {
     int serial = access.getIssuedSerial(phoneId);
     if (serial == Revocation.MAX_SERIAL) {
       throw createSerialError(command.seasonPhoneIds().indexOf(seasonPhoneId));
+    }
+    if (access.mayLackReplacements(phoneId)) {
+      int lastSerial = access.getTickets().getSerial(phoneId) + MAX_UNKNOWN_REPLACEMENT_COUNT;
+      // The seat keeps one ticket that can be issued, if it has one now.
+      serial = Math.max(serial, Math.min(lastSerial, Revocation.MAX_SERIAL - 2));
     }
     return new Revocation(phoneId, serial + 1);
   }

@@ -32,6 +32,9 @@ public final class AccessState {
   private final Map<Integer, Integer> issuedSerialsByPhoneId = new HashMap<>();
   private final Set<Integer> permanentPhoneIds = new HashSet<>();
 
+  /** The tickets that were revoked by their seats since the latest restore. */
+  private final Set<Integer> seatRevokedPhoneIds = new HashSet<>();
+
   /** What this replica carries from earlier matches, and the log does not hold yet. */
   private final Set<Integer> carriedPhoneIds = new LinkedHashSet<>();
 
@@ -68,6 +71,7 @@ public final class AccessState {
       keys.addKey(ContentKey.createLastKey(change.secret()));
       // Hashing the whole chain takes up to 100 ms, which must not add to a failover.
       keys.deriveKey(1);
+      seatRevokedPhoneIds.clear();
       // A backup lacks the replacements that were issued after it.
       revocationsByLogIndex.values().stream()
           .flatMap(List::stream)
@@ -93,6 +97,9 @@ public final class AccessState {
       markKeyExposed(entry.timeMs());
     }
     tickets.addRevocations(revocations);
+    if (isRestored() && !change.permanent()) {
+      revocations.forEach(revocation -> seatRevokedPhoneIds.add(revocation.phoneId()));
+    }
     change.replacedPhoneIds().forEach(this::markReplaced);
     revocationCount += revocations.size();
     revocationsByLogIndex.put(logIndex, revocations);
@@ -100,6 +107,15 @@ public final class AccessState {
 
   boolean isNew(Revocation revocation) {
     return revocation.serial() > tickets.getSerial(revocation.phoneId());
+  }
+
+  /** Returns whether fans may hold later tickets of {@code phoneId} than a restored log knows. */
+  boolean mayLackReplacements(int phoneId) {
+    return isRestored() && !seatRevokedPhoneIds.contains(phoneId);
+  }
+
+  private boolean isRestored() {
+    return keysByLogIndex.size() > 1;
   }
 
   boolean isPermanent(int phoneId) {

@@ -7,9 +7,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.venue.Ticket;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each restore gives the match a new id in its records, and new content keys. */
 class IncarnationTest extends ShortSegmentFixture {
@@ -56,6 +61,35 @@ class IncarnationTest extends ShortSegmentFixture {
 
     assertThat(secondId).isNotEqualTo(firstId);
     assertThat(cluster.getOrigin(1).getMatch().getDirectory().matchId()).isEqualTo(secondId);
+  }
+
+  /** The backup lacks three replacements, of which the operator repeats the first revocations. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void shouldRevokeTheReplacementsOfASeatThatTheBackupLacks(int repeatedCount) {
+    int phoneId = Ticket.FIRST_MATCH_TICKET_ID + 7;
+    Command revocation = new Command.RevokeSeats(List.of(7));
+    Command replacement = new Command.IssueTickets(List.of(phoneId));
+    SimulatedDisk backup = cluster.copyDisk(0);
+    for (int count = 0; count < 3; count++) {
+      executeCommand(revocation);
+      executeCommand(replacement);
+    }
+    restoreBackup(backup, 1);
+    for (int serial = 1; serial <= repeatedCount; serial++) {
+      executeCommand(new Command.RevokeTickets(List.of(new Revocation(phoneId, serial))));
+    }
+    TicketRegistry tickets = cluster.getOrigin(cluster.getLeaderId()).getTickets();
+    assertThat(tickets.getSerial(phoneId)).isEqualTo(repeatedCount);
+
+    executeCommand(revocation);
+    int validSerial = tickets.getSerial(phoneId);
+    assertThat(validSerial).isGreaterThan(3);
+    executeCommand(revocation);
+    assertThat(tickets.getSerial(phoneId)).isEqualTo(validSerial);
+    executeCommand(replacement);
+    executeCommand(revocation);
+    assertThat(tickets.getSerial(phoneId)).isEqualTo(validSerial + 1);
   }
 
   private void executeCommand(Command command) {
