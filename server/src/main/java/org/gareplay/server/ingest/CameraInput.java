@@ -118,7 +118,7 @@ public record CameraInput(
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {
     url.checkAddress();
-    checkPassphrase(url);
+    String passphrase = readPassphrase(url);
     String scheme = url.getScheme();
     boolean passive =
         listen
@@ -146,20 +146,31 @@ public record CameraInput(
     if (listen) {
       options.addAll(scheme.equals("srt") ? List.of("-mode", "listener") : List.of("-listen", "1"));
     }
-    return Input.ofStream(url.getName(), true, options, location)
+    // Whether ffmpeg decodes a passphrase in the URL depends on its version.
+    options.addAll(passphrase == null ? List.of() : List.of("-passphrase", passphrase));
+    String address = passphrase == null ? location : url.removeParameter("passphrase");
+    return Input.ofStream(url.getName(), true, options, address)
         .withStallTimeout(stallTimeout, passive);
   }
 
-  private static void checkPassphrase(InputUrl url) throws InvalidVideoException {
-    String passphrase = url.getParameter("passphrase");
-    if (passphrase != null && url.getScheme().equals("srt")) {
-      int byteCount = passphrase.getBytes(StandardCharsets.UTF_8).length;
-      if (byteCount < MIN_PASSPHRASE_BYTES || byteCount > MAX_PASSPHRASE_BYTES) {
-        throw new InvalidVideoException(
-            "the passphrase of %s must have %d to %d bytes, got %d"
-                .formatted(url.getName(), MIN_PASSPHRASE_BYTES, MAX_PASSPHRASE_BYTES, byteCount));
-      }
+  /** Returns the decoded passphrase of an SRT URL, or null. */
+  private static @Nullable String readPassphrase(InputUrl url) throws InvalidVideoException {
+    String value = url.getParameter("passphrase");
+    if (value == null || !url.getScheme().equals("srt")) {
+      return null;
     }
+    String passphrase = InputUrl.decodeValue(value);
+    int byteCount = passphrase.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount < MIN_PASSPHRASE_BYTES || byteCount > MAX_PASSPHRASE_BYTES) {
+      throw new InvalidVideoException(
+          "the passphrase of %s must have %d to %d bytes, got %d"
+              .formatted(url.getName(), MIN_PASSPHRASE_BYTES, MAX_PASSPHRASE_BYTES, byteCount));
+    }
+    if (passphrase.contains("\0")) {
+      throw new InvalidVideoException(
+          "the passphrase of " + url.getName() + " must not contain %00");
+    }
+    return passphrase;
   }
 
   private void checkAuthentication(InputUrl url) throws InvalidVideoException {

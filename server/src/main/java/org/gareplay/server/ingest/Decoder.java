@@ -73,6 +73,7 @@ final class Decoder implements AutoCloseable {
 
   private boolean pictureDecoded;
   private boolean missingAudioReported;
+  private boolean wrongPassphraseReported;
   private long maxPauseUs;
   private long waitedNs;
   private long frameWaitNs;
@@ -102,6 +103,9 @@ final class Decoder implements AutoCloseable {
     } catch (IOException e) {
       socket.close();
       throw e;
+    }
+    if (input.stallTimeout() != null) {
+      startWatchdog();
     }
     int pictureBytes = format.width() * format.height() * 3 / 2;
     pictures.startProducer("decoder-video", () -> readPicture(pictureBytes));
@@ -219,6 +223,15 @@ final class Decoder implements AutoCloseable {
     socket.close();
   }
 
+  private void startWatchdog() throws IOException {
+    try {
+      process.startWatchdog();
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
   private @Nullable Duration getPictureTimeout() {
     Duration configured = input.stallTimeout();
     if (!pictureDecoded || configured == null || stallTimeout == null) {
@@ -292,8 +305,8 @@ final class Decoder implements AutoCloseable {
           stallTimeout = MIN_SEGMENTED_TIMEOUT;
         }
       }
-    } else if (event instanceof DecoderLog.WrongPassphrase && !input.listening()) {
-      throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
+    } else if (event instanceof DecoderLog.WrongPassphrase) {
+      reportWrongPassphrase();
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
       throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
     } else if (event instanceof DecoderLog.UnmappedAudio) {
@@ -307,6 +320,19 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
     return null;
+  }
+
+  private void reportWrongPassphrase() throws InvalidVideoException {
+    if (!input.listening()) {
+      throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
+    }
+    if (!wrongPassphraseReported) {
+      wrongPassphraseReported = true;
+      LOGGER
+          .atWarn()
+          .addKeyValue("input", input.name())
+          .log("refused a sender with another passphrase; in a URL, + is a space and %2B a plus");
+    }
   }
 
   /** A live source goes on with silence, because a new connection would interrupt its video. */

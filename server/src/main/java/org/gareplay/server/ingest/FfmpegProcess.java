@@ -111,6 +111,20 @@ final class FfmpegProcess implements AutoCloseable {
     return this;
   }
 
+  /**
+   * Kills the process if this JVM dies. An ffmpeg that waits for its source writes nothing, so it
+   * would not notice, and would keep its port.
+   */
+  void startWatchdog() throws IOException {
+    if (Platform.isWindows()) {
+      return;
+    }
+    Process watchdog =
+        new ProcessBuilder("/bin/sh", "-c", "read line; kill -KILL " + process.pid()).start();
+    // Process.destroy would also close the input, at whose end the shell kills.
+    var unused = process.onExit().thenRun(() -> watchdog.toHandle().destroyForcibly());
+  }
+
   OutputStream getStandardInput() {
     return process.getOutputStream();
   }

@@ -1,13 +1,16 @@
 package org.gareplay.server.ingest;
 
 import java.net.InetAddress;
+import java.net.URLDecoder;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,10 +89,26 @@ final class InputUrl {
   /** Returns the first value of a query parameter, or null. */
   @Nullable String getParameter(String name) {
     return listParameters().stream()
-        .filter(parameter -> parameter.equals(name) || parameter.startsWith(name + "="))
+        .filter(parameter -> isNamed(parameter, name))
         .map(InputUrl::getValue)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Decodes a query's value, in which a percent sign without two hexadecimal digits is literal. */
+  static String decodeValue(String value) {
+    return URLDecoder.decode(
+        value.replaceAll("%(?!\\p{XDigit}{2})", "%25"), StandardCharsets.UTF_8);
+  }
+
+  /** Returns the URL without any value of the query parameter {@code name}. */
+  String removeParameter(String name) {
+    int index = text.indexOf('?');
+    String query =
+        listParameters().stream()
+            .filter(parameter -> !isNamed(parameter, name))
+            .collect(Collectors.joining("&"));
+    return index < 0 ? text : text.substring(0, index) + (query.isEmpty() ? "" : "?" + query);
   }
 
   boolean isLoopback() {
@@ -119,6 +138,10 @@ final class InputUrl {
   private List<String> listParameters() {
     int index = suffix.indexOf('?');
     return index < 0 ? List.of() : List.of(suffix.substring(index + 1).split("&", -1));
+  }
+
+  private static boolean isNamed(String parameter, String name) {
+    return parameter.equals(name) || parameter.startsWith(name + "=");
   }
 
   private static String getValue(String parameter) {

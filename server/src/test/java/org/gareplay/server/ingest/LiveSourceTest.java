@@ -161,6 +161,58 @@ class LiveSourceTest {
     }
   }
 
+  @Test
+  void acceptsASenderWithThePercentDecodedPassphrase() throws Exception {
+    assumeProtocol("srt");
+    int port = findFreePort();
+    String url = "srt://127.0.0.1:" + port;
+    try (Camera camera = openListener(url + "?passphrase=a%2Fb%2Bc%26100%sure&latency=120000")) {
+      CompletableFuture<Boolean> seen = findSegment(camera, white -> true);
+      TransportTest.awaitBinding("udp", port);
+
+      pushUntil(seen, "white", "mpegts -passphrase a/b+c&100%sure", url);
+
+      assertThat(seen).isCompletedWithValue(true);
+    }
+  }
+
+  @Test
+  void freesTheListenersPortAfterItsProcessIsKilled() throws Exception {
+    int port = findFreePort();
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ListenerProcess.class.getName(),
+                "tcp://127.0.0.1:" + port)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    assertThat(process.inputReader(UTF_8).lines().anyMatch("opened"::equals)).isTrue();
+    TransportTest.awaitBinding("tcp", port);
+    List<ProcessHandle> children = process.children().toList();
+    try {
+      process.destroyForcibly();
+
+      while (TransportTest.isBound("tcp", port)) {
+        Pacer.sleepUntil(System.nanoTime() + 20_000_000);
+      }
+    } finally {
+      children.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /** Listens at the URL in its argument until it is killed. */
+  static final class ListenerProcess {
+    private ListenerProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Camera camera = openListener(arguments[0]);
+      System.out.println("opened");
+      camera.readChunk();
+    }
+  }
+
   static void assumeProtocol(String scheme) throws IOException {
     try (FfmpegProcess process = new FfmpegProcess("ffmpeg", List.of("-protocols"))) {
       assumeThat(new String(process.getStandardOutput().readAllBytes(), UTF_8))

@@ -221,12 +221,16 @@ class TransportTest {
   }
 
   /** A trial connection or binding would disturb the receiver. */
-  private static void awaitBinding(String protocol, int port) throws IOException {
-    Path sockets = Path.of("/proc/net", protocol);
-    assumeThat(sockets).exists();
-    while (!Files.readString(sockets).contains("0100007F:%04X 00000000:0000".formatted(port))) {
+  static void awaitBinding(String protocol, int port) throws IOException {
+    while (!isBound(protocol, port)) {
       Pacer.sleepUntil(System.nanoTime() + 20_000_000);
     }
+  }
+
+  static boolean isBound(String protocol, int port) throws IOException {
+    Path sockets = Path.of("/proc/net", protocol);
+    assumeThat(sockets).exists();
+    return Files.readString(sockets).contains("0100007F:%04X 00000000:0000".formatted(port));
   }
 
   private static Recording readFeed(byte[] bytes) throws Exception {
