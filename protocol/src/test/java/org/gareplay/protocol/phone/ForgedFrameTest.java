@@ -3,7 +3,9 @@ package org.gareplay.protocol.phone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone in range of a working cluster broadcasts false frames. */
 class ForgedFrameTest {
@@ -73,5 +77,93 @@ class ForgedFrameTest {
     network.runFor(SECOND_US / 4);
 
     assertThat(network.listBroadcasts(FrameBody.Data.class)).hasSizeGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void shouldRepairPhoneWithoutTowerLinkBesideRequestsUnderChangingAddresses() {
+    network.streamSegments(2);
+    member.towerConnected = false;
+    network.streamSegments(2);
+    Random random = new Random(1);
+    // It receives a third of the proactive frames, and all repair.
+    member.receiveFilter =
+        frame ->
+            !(frame.body() instanceof FrameBody.Data data)
+                || data.probe() == null
+                || random.nextInt(3) == 0;
+    FrameBody request = new FrameBody.Feedback(FrameBody.Feedback.HEADS_ONLY, List.of(), List.of());
+    network.repeatTask(
+        2000,
+        () ->
+            member.receiveBytes(
+                new Frame(random.nextInt(1 << 30), 0, false, 15, 0, request).toBytes()));
+    member.playouts.clear();
+
+    network.streamSegments(10);
+
+    assertThat(member.listOutcomes()).hasSize(10).containsOnly(Outcome.FULL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldPlayWhileFramesAreForgedUnderTheAddressOfALostHead(boolean crashed) {
+    loseHeadBehindForgedFrames(crashed);
+
+    network.streamSegments(3);
+
+    network.assertAllSegmentsFull(5);
+  }
+
+  @Test
+  @ExpectedToFail("Frames are not authenticated, so forged ones renew the lease")
+  void shouldReplaceMuteHeadDespiteFramesUnderItsAddress() {
+    TestPhone head = loseHeadBehindForgedFrames(false);
+
+    network.streamSegments(3);
+
+    assertThat(network.edges.get(0).listHeadIds()).doesNotContain(head.id);
+  }
+
+  @Test
+  @ExpectedToFail("Frames are not authenticated, so the wrong symbols count against the head")
+  void shouldKeepHeadUnderWhoseAddressWrongSymbolsAreSent() {
+    TestPhone head = network.listHeads().get(0);
+    head.transmitFilter =
+        frame -> {
+          if (frame.body() instanceof FrameBody.Data data) {
+            byte[] symbol =
+                Arrays.copyOfRange(data.bytes(), data.offset(), data.offset() + data.length());
+            symbol[symbol.length - 1]++;
+            broadcastAs(head, new FrameBody.Data(data.generationId(), symbol, 0, symbol.length));
+          }
+          return frame;
+        };
+
+    network.streamSegments(6);
+
+    assertThat(network.edges.get(0).removals).isEmpty();
+  }
+
+  /** Crashes or mutes a head, and forges its video and reports every 20 ms from then on. */
+  private TestPhone loseHeadBehindForgedFrames(boolean crashed) {
+    network.streamSegments(2);
+    TestPhone head = network.listHeads().get(0);
+    head.running = !crashed;
+    head.transmitFilter = frame -> null;
+    int position = head.getAssignment().headIds().indexOf(head.id);
+    network.repeatTask(
+        20_000,
+        () -> {
+          broadcastAs(head, new FrameBody.Data(1, new byte[12], 0, 12));
+          broadcastAs(head, new FrameBody.LeaseReport(position, false, List.of(0, 0, 0, 0, 0)));
+        });
+    return head;
+  }
+
+  private void broadcastAs(TestPhone head, FrameBody body) {
+    byte[] frame = new Frame(head.id, 0, true, 15, (int) network.getNowUs(), body).toBytes();
+    network.phones.stream()
+        .filter(phone -> !phone.equals(head))
+        .forEach(phone -> phone.receiveBytes(frame));
   }
 }

@@ -151,8 +151,9 @@ class LadderTest {
     assertThat(listFeedback()).isNotEmpty();
   }
 
+  /** Its share of 30 requests per second is one report in these 4 s. */
   @Test
-  void shouldNotReportWhileNeighboursUseUpBudget() {
+  void shouldSendOnlyItsShareWhileNeighboursExceedBudget() {
     startHeads(1, IDLE_BEACON.withSpareAirtime(new SpareAirtime(10, 0)));
     FrameBody.Feedback request =
         new FrameBody.Feedback(
@@ -177,7 +178,7 @@ class LadderTest {
     receiveNextSegment(3);
     network.runFor(SEGMENT_US);
 
-    assertThat(listFeedback()).isEmpty();
+    assertThat(listFeedback()).hasSize(1);
   }
 
   @Test

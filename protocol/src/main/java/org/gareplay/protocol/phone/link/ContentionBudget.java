@@ -6,6 +6,9 @@ import org.gareplay.protocol.radio.SpareAirtime;
 /**
  * Limits the frames outside the turns to the airtime that the coordinator grants. Each phone counts
  * the requests that it hears as well as its own, so their rate does not grow with the crowd.
+ *
+ * <p>Addresses are not authenticated, so a sender can exceed the budget as if it were a crowd.
+ * Requests beyond the budget therefore earn each phone that hears them a share of as many.
  */
 public final class ContentionBudget {
   /**
@@ -25,7 +28,14 @@ public final class ContentionBudget {
   /** Honest phones exceed the budget only by what they do not hear, and far less often. */
   private static final int MAX_EXCESS_RATE = 20;
 
+  /** The assumed crowd. With fewer phones, each gets less than its share of the excess. */
+  private static final int PHONES_PER_BLOCK = 100;
+
+  /** Excess requests earn credit up to this multiple of the budget, which bounds a larger crowd. */
+  private static final double MAX_CREDITED_FACTOR = 1.25;
+
   private final LocalTimer timer;
+  private final Locality locality;
   private final FloodDetector excessRequests = new FloodDetector(MAX_EXCESS_RATE);
   private SpareAirtime granted = SpareAirtime.UNLIMITED;
   private double minShare;
@@ -33,8 +43,14 @@ public final class ContentionBudget {
   private long updatedAtUs;
   private int lastSenderId = -1;
 
-  public ContentionBudget(LocalTimer timer) {
+  /** At 1, this phone may send one request although the budget is spent. */
+  private double credit;
+
+  private long creditedAtUs;
+
+  public ContentionBudget(LocalTimer timer, Locality locality) {
     this.timer = timer;
+    this.locality = locality;
   }
 
   public void setGranted(SpareAirtime granted) {
@@ -62,7 +78,11 @@ public final class ContentionBudget {
 
   /** Returns whether a request may be sent now. */
   public boolean hasRoom() {
-    return !isClosed() && getUsedCount() < BURST_COUNT;
+    return !isClosed() && (credit >= 1 || !isSpent());
+  }
+
+  private boolean isSpent() {
+    return getUsedCount() >= BURST_COUNT;
   }
 
   /**
@@ -71,18 +91,33 @@ public final class ContentionBudget {
    */
   public void onRequestOverheard(int senderId) {
     boolean flooding = excessRequests.isFlooding(timer.getNowUs(), senderId);
-    if (flooding || !hasRoom()) {
+    if (flooding || isClosed() || isSpent()) {
       excessRequests.countRequest(timer.getNowUs(), senderId);
     }
     if (!flooding && senderId != lastSenderId) {
-      countRequest();
+      updateCredit();
+      incrementUsedCount();
       lastSenderId = senderId;
     }
   }
 
-  /** Counts a request, which ends the run of the previous sender. */
+  private void updateCredit() {
+    if (isSpent()) {
+      double maxCount =
+          MAX_CREDITED_FACTOR * getRequestRate() * (timer.getNowUs() - creditedAtUs) / 1e6;
+      credit += Math.min(1, maxCount) / (PHONES_PER_BLOCK * locality.getNearbyBlockCount());
+      creditedAtUs = timer.getNowUs();
+    }
+  }
+
+  /** Counts a request of this phone, which ends the run of the previous sender. */
   public void countRequest() {
     lastSenderId = -1;
+    credit = 0;
+    incrementUsedCount();
+  }
+
+  private void incrementUsedCount() {
     usedCount = Math.min(2 * BURST_COUNT, getUsedCount() + 1);
     updatedAtUs = timer.getNowUs();
   }

@@ -8,11 +8,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContentionBudgetTest {
   private final LocalTimer timer = new LocalTimer();
@@ -73,7 +73,6 @@ class ContentionBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("Frames are not authenticated, so each address counts as another phone")
   void shouldNotLetOneSenderUnderChangingAddressesSilenceOthers() {
     ContentionBudget budget = createBudget(10, true, true);
     for (int forgedId = 0; forgedId < 300; forgedId++) {
@@ -84,8 +83,25 @@ class ContentionBudgetTest {
     assertThat(budget.hasRoom()).isTrue();
   }
 
+  /** The budget is 30 requests per second, and the forged requests come 1,000 times a second. */
+  @Test
+  void shouldLimitTheRequestsThatForgedOnesEarn() {
+    ContentionBudget budget = createBudget(10, true, true);
+    int requestCount = 0;
+    for (int forgedId = 0; forgedId < 20_000; forgedId++) {
+      timer.setNowUs(timer.getNowUs() + 1000);
+      budget.onRequestOverheard(forgedId);
+      if (forgedId > 100 && budget.hasRoom()) {
+        budget.countRequest();
+        requestCount++;
+      }
+    }
+
+    assertThat(requestCount).isBetween(6, 8);
+  }
+
   private ContentionBudget createBudget(int contentionPercent, boolean reached, boolean connected) {
-    ContentionBudget budget = new ContentionBudget(timer);
+    ContentionBudget budget = new ContentionBudget(timer, new Locality(TestNetwork.SINGLE_BLOCK, 0));
     budget.setGranted(new SpareAirtime(contentionPercent, 0));
     budget.setSources(reached, connected);
     return budget;
