@@ -70,10 +70,7 @@ class LeakedKeyTest {
 
   @Test
   void shouldKeepSynchronisedClipsConfirmedWithoutTheTower() {
-    while (entries.size() < ClipEntry.SYNCHRONISED_COUNT) {
-      entries.add(origin.publishClip("clip-" + entries.size(), segments));
-      network.runFor(SECOND_US / 20);
-    }
+    publishClips(ClipEntry.SYNCHRONISED_COUNT - 1);
     member.clearTraffic();
     rotateSigningKey();
 
@@ -85,10 +82,7 @@ class LeakedKeyTest {
 
   @Test
   void shouldLookUpAnOlderClipOnlyOnRequest() {
-    while (entries.size() <= ClipEntry.SYNCHRONISED_COUNT) {
-      entries.add(origin.publishClip("clip-" + entries.size(), segments));
-      network.runFor(SECOND_US / 20);
-    }
+    publishClips(ClipEntry.SYNCHRONISED_COUNT);
     rotateSigningKey();
     network.streamSegments(2);
     assertThat(member.clipConfirmations).containsExactly(Map.entry("goal", false));
@@ -98,6 +92,54 @@ class LeakedKeyTest {
 
     assertThat(member.clipConfirmations).endsWith(Map.entry("goal", true));
     assertThat(member.fetchedClipIndexes).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldPlayAnOlderClipWithoutTheTower() {
+    publishClips(150);
+    member.towerConnected = false;
+    rotateSigningKey();
+
+    member.requestClip("goal");
+    network.streamSegments(4);
+
+    assertThat(member.clipConfirmations).endsWith(Map.entry("goal", true));
+    assertThat(member.fetchedClipIndexes).containsExactly(0, 1);
+  }
+
+  /** A forged entry hides the withdrawal, and a neighbour repeats the renewed publication. */
+  @ParameterizedTest
+  @CsvSource({"2, forged", "2, goal", "1000000, forged", "1000000, goal"})
+  void shouldNotPlayAnOlderWithdrawnClipWithoutTheTower(int sequence, String forgedName) {
+    member.towerConnected = false;
+    member.receiveRecord(origin.signRecord(createEntry(sequence, forgedName, false)));
+    entries.add(origin.publishWithdrawal("goal", segments));
+    publishClips(80);
+    rotateSigningKey();
+    SignedRecord publication = origin.signRecord(entries.get(0).getBody());
+    network.repeatTask(20_000, () -> member.receiveRecord(publication));
+
+    member.requestClip("goal");
+    network.streamSegments(8);
+
+    assertThat(member.fetchedClipIndexes).isEmpty();
+    assertThat(member.failedRequests).containsExactly("goal CLIP_WITHDRAWN");
+  }
+
+  @Test
+  void shouldNotPlayAnOlderClipThatIsWithdrawnDuringItsLookup() {
+    member.receiveRecord(origin.signRecord(createEntry(2, "goal", false)));
+    publishClips(150);
+    member.towerConnected = false;
+    rotateSigningKey();
+    member.requestClip("goal");
+    network.runFor(SECOND_US / 2);
+
+    origin.publishWithdrawal("goal", segments);
+    network.streamSegments(4);
+
+    assertThat(member.fetchedClipIndexes).isEmpty();
+    assertThat(member.failedRequests).containsExactly("goal CLIP_WITHDRAWN");
   }
 
   @Test
@@ -173,6 +215,13 @@ class LeakedKeyTest {
     origin.publishRotation();
     phone.receiveRecord(origin.publishDirectory(false));
     assertThat(phone.directories).hasSize(1);
+  }
+
+  private void publishClips(int count) {
+    for (int index = 0; index < count; index++) {
+      entries.add(origin.publishClip("clip-" + entries.size(), segments));
+      network.runFor(SECOND_US / 20);
+    }
   }
 
   private SignedRecord signWithFirstKey(RecordBody body, long signedAtMs) {

@@ -90,6 +90,10 @@ public final class RecordRequests {
     return count >= MAX_REQUESTS_PER_ROUTE;
   }
 
+  boolean isEdgeConnected() {
+    return edge.isConnected();
+  }
+
   boolean isPending(RecordKey key) {
     return requests.containsKey(key);
   }

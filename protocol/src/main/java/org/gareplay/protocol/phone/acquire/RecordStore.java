@@ -48,6 +48,9 @@ public final class RecordStore {
   /** Leaves a third of a feedback frame for other records. */
   private static final int ROTATION_BATCH_SIZE = 8;
 
+  /** The answers that a head queues at once. */
+  private static final int SCAN_BATCH_SIZE = 8;
+
   /** Rejected records suggest another match once two timelines of this one have been missed. */
   private static final long MATCH_SILENCE_US = 2_000_000;
 
@@ -317,9 +320,20 @@ public final class RecordStore {
     timer.scheduleTimer(lookupDueUs);
   }
 
-  /** Asks the edge for the current entry of a clip. A neighbour's copy could be outdated. */
+  /**
+   * Asks the edge for the current entry of a clip. A neighbour's copy could be outdated, so a phone
+   * without a tower link confirms a revoked one by fetching all later entries through the heads.
+   */
   public void lookUpClip(String name) {
     requests.requestRecord(RecordKey.forClipName(name), RecordRequests.Route.TOWER_ONLY);
+    if (catalogue.isRevoked(name) && !requests.isEdgeConnected()) {
+      for (SignedRecord record; (record = catalogue.pollScannedEntry()) != null; ) {
+        applyClipEntry(record);
+      }
+      catalogue
+          .listScanSequences(SCAN_BATCH_SIZE)
+          .forEach(sequence -> requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, sequence), RecordRequests.Route.RADIO_ONLY));
+    }
   }
 
   /** Applies {@code record} and returns true if it is new and the origin signed it. */
@@ -368,11 +382,27 @@ public final class RecordStore {
       directoryRecord = record;
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
-      boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
-      boolean changed = catalogue.addEntry(record, this::reportUnconfirmed);
+      if (isApplicable(record, clip, fromEdge)) {
+ applyClipEntry(record);
+ } else {
+ catalogue.addOlderEntry(record);
+ }
       if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) {
         requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
       }
+    } else if (!fromEdge && claimedKeyIndex > keys.getRotations().size()) {
+      requestNextRotation(false);
+    }
+    updateVersions();
+    requests.cancelRequests(
+        key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
+    return true;
+  }
+
+  private void applyClipEntry(SignedRecord record) {
+    ClipEntry clip = (ClipEntry) record.getBody();
+      boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
+      boolean changed = catalogue.addEntry(record, this::reportUnconfirmed);
       if (catalogue.findClip(clip.name()) != null) {
         requests.cancelRequest(RecordKey.forClipName(clip.name()));
         if (wasUnconfirmed && !changed) {
@@ -383,13 +413,10 @@ public final class RecordStore {
         removeWithdrawnUpload(clip);
         listener.onCatalogueChanged(clip);
       }
-    } else if (!fromEdge && claimedKeyIndex > keys.getRotations().size()) {
-      requestNextRotation(false);
-    }
-    updateVersions();
-    requests.cancelRequests(
-        key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
-    return true;
+  }
+
+  private boolean isApplicable(SignedRecord record, ClipEntry clip, boolean fromEdge) {
+    return catalogue.isNew(record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
   }
 
   private boolean isForeign(SignedRecord record) {
@@ -436,8 +463,8 @@ public final class RecordStore {
     }
     if (body instanceof ClipEntry clip) {
       return clip.matchId() == directory.matchId()
-          && catalogue.isNew(
-              record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
+          && (isApplicable(record, clip, fromEdge)
+              || (requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence())) && catalogue.findRecord(clip.sequence()) == null));
     }
     return record.getKeyIndex() >= keys.getSettledCount();
   }

@@ -28,6 +28,15 @@ public final class ClipCatalogue {
   /** By descending sequence, the listed clips that a missed entry may have withdrawn. */
   private final Map<Integer, String> unconfirmedNames = new TreeMap<>(Comparator.reverseOrder());
 
+  /** Entries that were fetched by sequence after their time. Only the scan applies them. */
+  private final Map<Integer, SignedRecord> olderRecords = new LinkedHashMap<>();
+
+  /**
+   * The next entry of the scan, which descends from the newest one. Its first entry for a name is
+   * the current one, whoever has relayed it.
+   */
+  private int scanSequence = Integer.MAX_VALUE;
+
   /** No entry up to this sequence is still expected. */
   private int sequence;
 
@@ -37,7 +46,9 @@ public final class ClipCatalogue {
     recordsByName.clear();
     revokedNames.clear();
     unconfirmedNames.clear();
+    olderRecords.clear();
     sequence = 0;
+    restartScan();
   }
 
   public int getSequence() {
@@ -59,14 +70,55 @@ public final class ClipCatalogue {
   }
 
   public @Nullable SignedRecord findRecord(int entrySequence) {
-    return recentRecords.get(entrySequence);
+    return recentRecords.getOrDefault(entrySequence, olderRecords.get(entrySequence));
+  }
+
+  /** Returns whether the held entry of a clip has a revoked signing key. */
+  public boolean isRevoked(String name) {
+    return revokedNames.contains(name);
+  }
+
+  /** Stores a verified entry below the synchronised range, for the scan or for a neighbour's. */
+  public void addOlderEntry(SignedRecord record) {
+    olderRecords.put(getClip(record).sequence(), record);
+    if (olderRecords.size() > ClipEntry.SYNCHRONISED_COUNT) {
+      olderRecords.remove(olderRecords.keySet().iterator().next());
+    }
+  }
+
+  /** Advances the scan to the current entry of a revoked name; null if it lacks an entry first. */
+  public @Nullable SignedRecord pollScannedEntry() {
+    if (recentRecords.isEmpty()) {
+      return null;
+    }
+    scanSequence = Math.min(scanSequence, recentRecords.lastKey());
+    for (SignedRecord record; (record = findRecord(scanSequence)) != null; ) {
+      scanSequence--;
+      if (isRevoked(getClip(record).name())) {
+        return record;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the sequences that the scan lacks among its next {@code count}. */
+  public IntStream listScanSequences(int count) {
+    int firstSequence = Math.min(scanSequence, getNewestSequence());
+    return IntStream.rangeClosed(Math.max(1, firstSequence - count + 1), firstSequence)
+        .filter(next -> findRecord(next) == null);
+  }
+
+  private void restartScan() {
+    scanSequence = Integer.MAX_VALUE;
+  }
+
+  private int getNewestSequence() {
+    return recentRecords.isEmpty() ? 0 : recentRecords.lastKey();
   }
 
   /** Returns the sequences above {@code heldSequence} that are missing below the newest entry. */
   public IntStream listMissingSequences(int heldSequence) {
-    return IntStream.range(
-            Math.max(sequence, heldSequence) + 1,
-            recentRecords.isEmpty() ? 0 : recentRecords.lastKey())
+    return IntStream.range(Math.max(sequence, heldSequence) + 1, getNewestSequence())
         .filter(missing -> !recentRecords.containsKey(missing));
   }
 
@@ -100,6 +152,9 @@ public final class ClipCatalogue {
     SignedRecord held = recordsByName.get(clip.name());
     ClipEntry current = held == null ? null : getClip(held);
     if (current != null && current.sequence() > clip.sequence() && !replacesRevoked) {
+      if (isRevoked(clip.name())) {
+        restartScan(); // It may have passed this sequence, and must not confirm an earlier entry.
+      }
       return false;
     }
     clearUnconfirmed(held);
@@ -132,6 +187,7 @@ public final class ClipCatalogue {
         }
       }
       sequence = oldestExcluded;
+      restartScan();
     }
     recentRecords.headMap(oldestExcluded, true).clear();
     while (recentRecords.containsKey(sequence + 1)) {
@@ -149,6 +205,8 @@ public final class ClipCatalogue {
             unconfirmedListener.accept(name);
           }
         });
+    olderRecords.values().removeIf(isRevoked);
+    restartScan();
     if (recentRecords.values().removeIf(isRevoked)) {
       sequence = 0;
       if (!recentRecords.isEmpty()) {
