@@ -76,7 +76,7 @@ class DashboardHealthTest extends DashboardFixture {
   void reportsThatAllStreamsAreStopped() throws IOException {
     openHealthyDashboard();
     edge.streams =
-        List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES, 0));
+        List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES, 0, 0));
     assertProblem("Down", "no stream is live");
     assertThat(page.locator("#full-share")).hasText("0 %");
   }
@@ -86,7 +86,7 @@ class DashboardHealthTest extends DashboardFixture {
     openHealthyDashboard();
     edge.streams =
         List.of(
-            new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 32, 0, EARLIER_OUTCOMES, 0),
+            new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 32, 0, EARLIER_OUTCOMES, 0, 0),
             createStream("goal", 8, Outcome.FULL));
     assertProblem("Down", "stream main: it is stopped, and 32 viewer(s) wait");
     assertThat(page.locator("#full-share")).hasText("20 %");
@@ -134,7 +134,7 @@ class DashboardHealthTest extends DashboardFixture {
                         100,
                         0,
                         Map.of(),
-                        0))
+                        0, 0))
             .toList();
     origin.close();
     assertThat(page.locator("#problems")).containsText("camera-11");
@@ -153,7 +153,7 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(page.locator("#health")).hasText("Connecting");
 
     // The phones have enrolled, but have not reported an outcome yet.
-    edge.streams = List.of(new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40, 0, Map.of(), 0));
+    edge.streams = List.of(new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40, 0, Map.of(), 0, 0));
     edge.sampleCount = 15;
     assertThat(page.locator("#stream-health small")).hasText("40 viewers");
     assertThat(runStatus(0, "--json")).contains("\"state\" : \"CONNECTING\"");
@@ -183,7 +183,7 @@ class DashboardHealthTest extends DashboardFixture {
     var latest = new EdgeStatus.LatestSegment(6000, 2000, false);
     edge.streams =
         List.of(
-            new EdgeStatus.Stream("main", false, latest, 30_000, 0, EARLIER_OUTCOMES, 0),
+            new EdgeStatus.Stream("main", false, latest, 30_000, 0, EARLIER_OUTCOMES, 0, 0),
             createStream("goal", 10_000, Outcome.FULL));
     assertProblem("Down", "stream main: no video from the camera for 6 s");
     assertThat(page.locator("#full-share")).hasText("25 %");
@@ -205,7 +205,7 @@ class DashboardHealthTest extends DashboardFixture {
     edge.streams =
         List.of(
             new EdgeStatus.Stream(
-                "main", false, FRESH_SEGMENT, 40_000, 30_000, EARLIER_OUTCOMES, 0));
+                "main", false, FRESH_SEGMENT, 40_000, 30_000, EARLIER_OUTCOMES, 0, 0));
     assertProblem("Down", "stream main: 30000 viewer(s) report no playback");
     assertThat(page.locator("#full-share")).hasText("25 %");
   }
@@ -270,8 +270,8 @@ class DashboardHealthTest extends DashboardFixture {
     edge.streams =
         List.of(
             createStream("main", 40_000, Outcome.FULL),
-            new EdgeStatus.Stream("goal", true, FRESH_SEGMENT, 0, 0, Map.of(), 0),
-            new EdgeStatus.Stream("fan-1", false, lastSegment, 0, 0, Map.of(), 0));
+            new EdgeStatus.Stream("goal", true, FRESH_SEGMENT, 0, 0, Map.of(), 0, 0),
+            new EdgeStatus.Stream("fan-1", false, lastSegment, 0, 0, Map.of(), 0, 0));
     openHealthyDashboard();
 
     edge.blockCount = 0;
@@ -285,7 +285,7 @@ class DashboardHealthTest extends DashboardFixture {
     openHealthyDashboard();
     edge.streams =
         List.of(
-            new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 19, 0, Map.of(), 0),
+            new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 19, 0, Map.of(), 0, 0),
             createStream("goal", 5, Outcome.FULL));
     assertThat(page.locator("#outcome-detail")).hasText("Partial: 5 of 24 viewers");
     assertThat(page.locator("#health")).hasText("Connecting");

@@ -101,7 +101,7 @@ final class BaselineEdge implements EdgeNode {
     }
     Member previous = group.membersByPhoneId.get(registration.phoneId());
     PlaybackLedger.Viewer viewer =
-        previous == null ? new PlaybackLedger.Viewer() : previous.viewer();
+        previous == null ? new PlaybackLedger.Viewer(registration.phoneId()) : previous.viewer();
     ledger.addReport(viewer, registration.playback());
     group.membersByPhoneId.put(
         registration.phoneId(), new Member(connectionId, registration, nowUs, viewer));

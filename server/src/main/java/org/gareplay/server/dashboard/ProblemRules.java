@@ -107,7 +107,7 @@ final class ProblemRules {
     warnings.addAll(listShortages(status.listBlocks()));
     for (StreamHealth stream : streams) {
       if (stream.state() == StreamHealth.State.LIVE) {
-        listPlaybackProblems(stream.playback())
+        listPlaybackProblems(stream)
             .forEach(text -> warnings.add("stream " + stream.name() + ": " + text));
       }
     }
@@ -175,9 +175,12 @@ final class ProblemRules {
     };
   }
 
-  private static List<String> listPlaybackProblems(Playback playback) {
+  /** Phones are untrusted, so the report of one does not count against a majority of others. */
+  private static List<String> listPlaybackProblems(StreamHealth stream) {
+    Playback playback = stream.playback();
+    boolean hasMajority = stream.viewerCount() > 2;
     List<String> problems = new ArrayList<>();
-    double frozenCount = playback.keyOnly() + playback.skipped();
+    double frozenCount = playback.keyOnly() + playback.skipped() - (hasMajority ? stream.worstViewerFrozenCount() : 0);
     double movingCount = playback.full() + playback.reduced();
     if (movingCount < MIN_STREAM_MOTION_SHARE * (movingCount + frozenCount)) {
       problems.add(
@@ -189,7 +192,7 @@ final class ProblemRules {
               Playback.formatShare(playback.computeShare(playback.skipped()))));
     }
     if (Objects.requireNonNullElse(playback.computeShare(playback.unreported()), 0.0)
-        > MAX_UNREPORTED_SHARE) {
+        > MAX_UNREPORTED_SHARE && (playback.unreported() > 1 || !hasMajority)) {
       problems.add(
           String.format(Locale.ROOT, "%.0f viewer(s) report no playback", playback.unreported()));
     }

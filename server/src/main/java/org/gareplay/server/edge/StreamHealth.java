@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param publicationAgeMs time since its latest segment was published, or null before the first
  * @param playedMbps the mean bitrate of the viewers in {@code playback}, or null without any; all
  *     but moving video counts as 0
+ * @param worstViewerFrozenCount the most that one phone adds to the key-only and skipped {@code playback}
  */
 public record StreamHealth(
     String name,
@@ -20,7 +21,8 @@ public record StreamHealth(
     @Nullable Long publicationAgeMs,
     int viewerCount,
     Playback playback,
-    @Nullable Double playedMbps) {
+    @Nullable Double playedMbps,
+ double worstViewerFrozenCount) {
   /** How late a segment may be. An election of the origin's leader delays it by less. */
   private static final int MAX_PUBLICATION_DELAY_MS = 3000;
 
@@ -53,7 +55,8 @@ public record StreamHealth(
         latest == null ? null : latest.ageMs(),
         stream.viewerCount(),
         playback,
-        motionShare == null ? null : motionShare * movingMbps);
+        motionShare == null ? null : motionShare * movingMbps,
+ stream.worstViewerShare() * (playback.keyOnly() + playback.skipped()));
   }
 
   /** Returns the mean bitrate of the viewers of all {@code streams}, or null without any. */
@@ -90,6 +93,7 @@ public record StreamHealth(
             .orElse(null),
         viewerCount + other.viewerCount,
         playback.addPlayback(other.playback),
-        averagePlayedMbps(List.of(this, other)));
+        averagePlayedMbps(List.of(this, other)),
+ Math.max(worstViewerFrozenCount, other.worstViewerFrozenCount));
   }
 }

@@ -7,7 +7,11 @@ import java.util.List;
 import org.gareplay.server.dashboard.DeploymentStatus.Node;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.edge.Playback;
+import org.gareplay.server.edge.StreamHealth;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProblemRulesTest {
   private static final URI URL = URI.create("http://127.0.0.1");
@@ -34,6 +38,31 @@ class ProblemRulesTest {
             listWarnings(
                 createOrigin(0, 1), createOrigin(1, 0), new Node<>(2, URL, null, "unreachable")))
         .containsExactly("origin 2: unreachable");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9, 1, 1, 0, 0", // One phone skips everything.
+    "37, 3, 3, 0, 0", // It has saved up its reports.
+    "99, 1.5, 1, 0, 0", // The others skip half a percent.
+    "9, 0, 0, 1, 0", // One phone reports nothing.
+    "8, 2, 1, 0, 1",
+    "9.5, 0.5, 0.05, 0, 1",
+    "8, 0, 0, 2, 1",
+    "1, 1, 1, 0, 1", // No majority contradicts it.
+    "0, 0, 0, 1, 1"
+  })
+  void shouldWarnOfAStreamOnlyOnTheReportsOfSeveralPhones(
+      double full, double skipped, double worstViewerFrozenCount, double unreported, int expectedCount) {
+    Playback playback = new Playback(full, 0, 0, skipped, unreported);
+    StreamHealth stream =
+        new StreamHealth(
+            "main", StreamHealth.State.LIVE, 0L, (int) playback.countViewers(), playback, 4.0, worstViewerFrozenCount);
+
+    assertThat(
+            ProblemRules.listWarnings(
+                new DeploymentStatus(List.of(), List.of()), List.of(), List.of(stream)))
+        .hasSize(expectedCount);
   }
 
   private static List<String> listWarnings(

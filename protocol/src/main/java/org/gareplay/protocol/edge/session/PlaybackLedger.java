@@ -23,8 +23,12 @@ public final class PlaybackLedger {
   /** A phone reports its outcomes at least every 10 s; the rest allows for a slow uplink. */
   public static final int REPORT_TIMEOUT_MS = 15_000;
 
+  /** Covers the status window, whose oldest sample can precede it by a second. */
+  private static final int FROZEN_WINDOW_MS = REPORT_TIMEOUT_MS + 2000;
+
   /** The ledger's state for one enrolled phone, which the phone's session holds. */
   public static final class Viewer {
+    private final int phoneId;
     private @Nullable Account account;
 
     /** {@link Account#publishedMs} when the phone subscribed or last reported an outcome. */
@@ -34,6 +38,10 @@ public final class PlaybackLedger {
     private long settledCount;
 
     private final Deque<ReportedOutcome> recentOutcomes = new ArrayDeque<>(2);
+
+    public Viewer(int phoneId) {
+ this.phoneId = phoneId;
+ }
 
     /** Adds the shares of the phone's recent outcomes, which sum to 1 however many it reported. */
     public void addRecentShares(Map<Outcome, Double> viewerCounts) {
@@ -55,6 +63,8 @@ public final class PlaybackLedger {
 
   private record ReportedOutcome(long publishedMs, Outcome outcome, int count) {}
 
+  private record FrozenReport(long publishedMs, int phoneId, long count) {}
+
   private static final class Account {
     final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
     @Nullable Manifest latestManifest;
@@ -66,6 +76,27 @@ public final class PlaybackLedger {
 
     /** The summed duration of the published segments; it stands still during a camera pause. */
     long publishedMs;
+
+    /** The recent outcomes without moving video, which outlast their phone's subscription. */
+    final Deque<FrozenReport> frozenReports = new ArrayDeque<>();
+
+    void expireFrozenReports() {
+      while (!frozenReports.isEmpty()
+          && frozenReports.getFirst().publishedMs() < publishedMs - FROZEN_WINDOW_MS) {
+        frozenReports.removeFirst();
+      }
+    }
+
+    double computeWorstViewerShare() {
+      Map<Integer, Long> countsByPhoneId = new HashMap<>();
+      long totalCount = 0;
+      long maxCount = 0;
+      for (FrozenReport report : frozenReports) {
+        totalCount += report.count();
+        maxCount = Math.max(maxCount, countsByPhoneId.merge(report.phoneId(), report.count(), Long::sum));
+      }
+      return (double) maxCount / Math.max(1, totalCount);
+    }
   }
 
   private final Map<Integer, Account> accountsByStreamId = new HashMap<>();
@@ -95,6 +126,7 @@ public final class PlaybackLedger {
         account.publishedAtMs = record.getSignedAtMs();
         account.publishedCount++;
         account.publishedMs += manifest.durationMs();
+        account.expireFrozenReports();
       }
     }
   }
@@ -141,6 +173,8 @@ public final class PlaybackLedger {
       if (outcomes[index].isWhole()) {
         reportedWholeCount += counts.get(index);
         acceptedWholeCount += count;
+      } else if (count > 0) {
+        account.frozenReports.add(new FrozenReport(account.publishedMs, viewer.phoneId, count));
       }
     }
     long meanBytes = Math.max(0, report.playedBytes()) / Math.max(1, reportedWholeCount);
@@ -177,7 +211,8 @@ public final class PlaybackLedger {
               viewerCount,
               unreportedCount,
               new EnumMap<>(account.outcomeCounts),
-              account.playedKbpsSum));
+              account.playedKbpsSum,
+ account.computeWorstViewerShare()));
     }
     return streams;
   }

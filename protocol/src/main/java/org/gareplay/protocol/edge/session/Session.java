@@ -19,7 +19,7 @@ public final class Session {
 
   public final int connectionId;
   public final int phoneId;
-  public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+  public final PlaybackLedger.Viewer viewer;
   public final DutyRecord dutyRecord;
 
   /** The round trip to the phone, with the time that messages wait in its downlink queue. */
@@ -54,6 +54,7 @@ public final class Session {
     this.connectionId = connectionId;
     this.status = status;
     phoneId = status.ticket().phoneId();
+    viewer = new PlaybackLedger.Viewer(phoneId);
   }
 
   public void onStatus(long nowUs, UplinkMessage.Status update) {

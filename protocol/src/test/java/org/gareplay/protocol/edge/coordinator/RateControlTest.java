@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator's choice of rendition and rate for one stand, on synthetic reports. */
 class RateControlTest {
@@ -86,6 +87,15 @@ class RateControlTest {
     assertThat(venue.runFor(2 * SECOND_US)).containsOnly(3200);
     venue.setDelivery(SUFFICIENT_SHARE);
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
+  }
+
+  /** Ten of 100 phones receive everything, but report and request what weak ones do. */
+  @Test
+  @ExpectedToFail("The same reports from weak phones must lower the rendition")
+  void shouldKeepRenditionBesidePhonesThatImitateWeakOnes() {
+    setPhones(10, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, true, false), SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(SETTLED_US)).containsOnly(TOP_KBPS);
   }
 
   @Test

@@ -93,7 +93,7 @@ class PlaybackLedgerTest {
   @Test
   void shouldCountNoMoreBytesForASegmentThanWerePublished() {
     PlaybackLedger ledger = new PlaybackLedger();
-    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer(1);
     ledger.addRecord(network.origin.publishDirectory(false));
     ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
     Manifest manifest = network.origin.captureSegment().getManifest();
@@ -108,7 +108,7 @@ class PlaybackLedgerTest {
   @Test
   void shouldCountViewerAsUnreportedByPublishedVideoAndNotByTime() {
     PlaybackLedger ledger = new PlaybackLedger();
-    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer(1);
     ledger.addRecord(network.origin.publishDirectory(false));
     ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
     // The limit is 17 s of video: the report timeout and the playout delay.
@@ -130,7 +130,7 @@ class PlaybackLedgerTest {
   @Test
   void shouldCountNoMoreOutcomesForAPhoneThanSegmentsWerePublished() {
     PlaybackLedger ledger = new PlaybackLedger();
-    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer(1);
     ledger.addRecord(network.origin.publishDirectory(false));
     ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
     ledger.addRecord(network.origin.signRecord(network.origin.captureSegment().getManifest()));
@@ -144,7 +144,7 @@ class PlaybackLedgerTest {
   @Test
   void shouldWeighAPhoneThatSavesUpItsReportsAsOneViewer() {
     PlaybackLedger ledger = new PlaybackLedger();
-    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer(1);
     ledger.addRecord(network.origin.publishDirectory(false));
     ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
     for (int index = 0; index < 30; index++) {
@@ -159,6 +159,24 @@ class PlaybackLedgerTest {
     Map<Outcome, Double> viewerCounts = new EnumMap<>(Outcome.class);
     viewer.addRecentShares(viewerCounts);
     assertThat(viewerCounts).isEqualTo(Map.of(Outcome.SKIPPED, 1.0));
+  }
+
+  @Test
+  void shouldAttributeRecentSkipsToTheirPhoneAcrossItsSessions() {
+    PlaybackLedger ledger = new PlaybackLedger();
+    ledger.addRecord(network.origin.publishDirectory(false));
+    for (int phoneId : List.of(1, 1, 2, 1)) {
+      PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer(phoneId);
+      ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
+      ledger.addRecord(network.origin.signRecord(network.origin.captureSegment().getManifest()));
+      ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(0, 0, 0, 255), 0));
+    }
+    assertThat(ledger.listStreams(0, List.of()).get(0).worstViewerShare()).isEqualTo(0.75);
+
+    for (int index = 0; index < 9; index++) {
+      ledger.addRecord(network.origin.signRecord(network.origin.captureSegment().getManifest()));
+    }
+    assertThat(ledger.listStreams(0, List.of()).get(0).worstViewerShare()).isZero();
   }
 
   @Test
