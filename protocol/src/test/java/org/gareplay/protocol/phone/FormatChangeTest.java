@@ -10,6 +10,8 @@ import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone skips by its last schedule while the camera changes the segment duration. */
@@ -69,6 +71,29 @@ class FormatChangeTest {
     phone.getNode().onTimer(phone.getLocalUs() + 1000 * absenceMs);
 
     assertThat(phone.playouts.size()).isGreaterThan((int) absenceMs / 2000);
+  }
+
+  /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */
+  @ParameterizedTest
+  @CsvSource({"20, true", "20, false", "800, true", "800, false"})
+  void shouldPlayAgainAfterAnOutageThatServersUnderestimate(int lostMinutes, boolean towerConnected) {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    network.streamSegments(2);
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    phone.advanceLocalClock(60 * TestNetwork.SECOND_US * lostMinutes);
+    network.runFor(10 * TestNetwork.SECOND_US);
+    phone.playouts.clear();
+
+    phone.towerConnected = towerConnected;
+    phone.receiveFilter = frame -> true;
+    origin.endOutage();
+    network.streamSegments(8);
+
+    assertThat(phone.listOutcomes())
+        .hasSizeLessThan(20)
+        .endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL, Outcome.FULL);
   }
 
   private void selectSegmentDuration(int segmentMs) {

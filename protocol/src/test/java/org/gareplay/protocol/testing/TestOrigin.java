@@ -64,6 +64,7 @@ public final class TestOrigin {
   private final Map<Long, Map<SegmentId, TestSegment>> segmentsByEndedMatchId = new HashMap<>();
   private int liveId = LIVE_ID;
   private boolean cameraRestarted;
+  private boolean outageEnded;
   private int gopStartNumber;
   private Directory directory = Directory.EMPTY;
   private long matchId = 1;
@@ -125,6 +126,12 @@ public final class TestOrigin {
   /** Numbers the next segment by its capture time. Otherwise a late segment is a backlog. */
   public void restartCamera() {
     cameraRestarted = true;
+  }
+
+  /** Restarts the camera as after a long outage, which reserves the numbers that phones skip. */
+  public void endOutage() {
+    restartCamera();
+    outageEnded = true;
   }
 
   /** Passes the newest content key and {@code revocations} to the edges. */
@@ -214,11 +221,12 @@ public final class TestOrigin {
     long startMs = network.getNowUs() / 1000 - format.segmentMs();
     int number = Math.max(previousNumber + 1, cameraRestarted ? previous.getNumberAt(startMs) : 0);
     boolean formatChanged = cameraRestarted && format.segmentMs() != previous.segmentMs();
-    if (formatChanged && format.segmentMs() > previous.segmentMs()) {
+    if (outageEnded || (formatChanged && format.segmentMs() > previous.segmentMs())) {
       number += Timeline.MAX_AGE_MS / previous.segmentMs();
     }
     gopStartNumber = cameraRestarted ? number : gopStartNumber;
     cameraRestarted = false;
+    outageEnded = false;
     long epochMs = startMs - (long) number * format.segmentMs();
     schedules.put(
         streamId,

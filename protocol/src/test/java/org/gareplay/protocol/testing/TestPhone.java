@@ -136,6 +136,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     restartProcess();
   }
 
+  /** Lets {@code durationUs} pass for this phone only, as in an outage that servers cannot time. */
+  public void advanceLocalClock(long durationUs) {
+    epochUs -= durationUs;
+  }
+
   /** Like {@link #restartNode}, but the local clock continues. */
   public void restartProcess() {
     lastSegments.clear();

@@ -1,6 +1,8 @@
 package org.gareplay.server.origin;
 
 import java.util.ArrayDeque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * The jumps of match time at restarts without a witness. A publisher that missed one has capture
@@ -15,15 +17,34 @@ final class ClockJumps {
   /** Newest first. */
   private final ArrayDeque<Jump> jumps = new ArrayDeque<>();
 
+  /** The match time of the first entry after each gap of at least the horizon. */
+  private final NavigableSet<Long> outageEndsMs = new TreeSet<>();
+
   /** A jump leaves a gap of at least the horizon, and reduces the wall-clock offset by its size. */
   void applyEntry(long previousTimeMs, long previousWallOffsetMs, MatchEntry entry) {
     long gapMs = entry.timeMs() - previousTimeMs;
     long sizeMs = Math.min(gapMs, previousWallOffsetMs - entry.wallOffsetMs());
-    if (gapMs >= MatchTimeService.HORIZON_MS
-        && sizeMs > 0
-        && previousWallOffsetMs != MatchEntry.UNKNOWN_WALL_OFFSET_MS) {
+    if (gapMs < MatchTimeService.HORIZON_MS) {
+ return;
+ }
+    outageEndsMs.add(entry.timeMs());
+    if (sizeMs > 0 && previousWallOffsetMs != MatchEntry.UNKNOWN_WALL_OFFSET_MS) {
       jumps.addFirst(new Jump(entry.timeMs(), sizeMs));
     }
+  }
+
+  /** Phones drop their positions when a match starts or is restored. */
+  void clearOutageEnds() {
+    outageEndsMs.clear();
+  }
+
+  /**
+   * Returns whether the log resumed from an outage at or after {@code startMs}, and before {@code
+   * endMs}. Its true length is unknown, because wall clocks can stop.
+   */
+  boolean hasOutageEnd(long startMs, long endMs) {
+    Long outageEndMs = outageEndsMs.ceiling(startMs);
+    return outageEndMs != null && outageEndMs < endMs;
   }
 
   /** Returns the origin's match time at the end of a capture, or {@link MatchClock#UNKNOWN}. */

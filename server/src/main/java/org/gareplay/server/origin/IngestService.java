@@ -430,9 +430,11 @@ final class IngestService {
     }
     // A camera resumes with a key frame, so a delay within a group of pictures is only jitter.
     int toleranceMs = keyFrame ? 0 : state.getDirectory().playoutDelayMs() / 2;
-    return previous
-        .slot()
-        .getNext(timed ? startMs : previous.slot().getEndMs(), toleranceMs, segmentMs);
+    SegmentSlot last = previous.slot();
+    SegmentSlot next = last.getNext(timed ? startMs : last.getEndMs(), toleranceMs, segmentMs);
+    return state.getClockJumps().hasOutageEnd(last.getEndMs(), next.getEndMs())
+        ? next.reserveSkippedNumbers(last)
+        : next;
   }
 
   void startReplication() {

@@ -95,6 +95,7 @@ public final class MatchState {
       signer.startMatch(record);
       signedManifests.clear();
       log.markRestoreApplied(requestId);
+      clockJumps.clearOutageEnds();
     }
     if (directoryRecord == null) {
       matchId = directory.matchId();

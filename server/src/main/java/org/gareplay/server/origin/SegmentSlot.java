@@ -35,12 +35,29 @@ record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) 
       // A phone that misses the change skips numbers faster than the new schedule uses them.
       gapCount += Timeline.MAX_AGE_MS / segmentMs;
     }
-    // Leaves half of the remaining numbers after any pause.
-    boolean gapFits = gapCount < (SegmentId.MAX_NUMBER - number) / 2;
+    boolean gapFits = hasRoomFor(gapCount);
     int nextNumber = number + 1 + (gapFits ? (int) gapCount : 0);
     return gapFits && nextSegmentMs == segmentMs
         ? new SegmentSlot(nextNumber, number, epochMs, segmentMs)
         : startSchedule(nextNumber, number, startMs, nextSegmentMs);
+  }
+
+  /**
+   * Returns this interval under a number that no phone has skipped, however far its clock is ahead.
+   *
+   * @param previous the slot whose schedule such a phone follows
+   */
+  SegmentSlot reserveSkippedNumbers(SegmentSlot previous) {
+    int gapCount = Timeline.MAX_AGE_MS / previous.segmentMs;
+    return hasRoomFor(gapCount)
+        ? new SegmentSlot(
+            number + gapCount, previousNumber, epochMs - (long) gapCount * segmentMs, segmentMs)
+        : this;
+  }
+
+  /** Leaves half of the remaining numbers after any pause. */
+  private boolean hasRoomFor(long gapCount) {
+    return gapCount < (SegmentId.MAX_NUMBER - number) / 2;
   }
 
   /**

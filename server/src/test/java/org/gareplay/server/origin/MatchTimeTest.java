@@ -5,6 +5,7 @@ import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.record.Manifest;
@@ -12,7 +13,6 @@ import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first leader's clock shows true time, so match time must stay equal to true time. */
 class MatchTimeTest extends ShortSegmentFixture {
@@ -162,17 +162,29 @@ class MatchTimeTest extends ShortSegmentFixture {
     assertThat(cluster.getMatchTimeMs()).isGreaterThan(cluster.nowUs / 1000 - 10);
   }
 
-  @Test
-  @ExpectedToFail("Every server sees the same as after a short outage, and phones are not trusted")
-  void shouldResumeAtTrueTimeAfterALongOutageStopsAllWallClocks() {
+  /** The wall clocks miss {@code lostMs} of an outage of 30 minutes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_790_000, 900_000})
+  void shouldNotUseNumbersThatPhonesSkippedWhileAllWallClocksStopped(int lostMs) {
     cluster.crashNode(PUBLISHER);
     cluster.crashNode(EDGE);
     restartReplicas(1_800_000);
-    cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs - 1_790_000_000);
+    cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs - 1000L * lostMs);
+    long skippedNumber = (cluster.nowUs / 1000 + 5000) / 200;
+    cluster.startNode(PUBLISHER);
     cluster.startNode(EDGE);
-    cluster.advanceMs(5000);
+    cluster.advanceMs(2000); // The leader waits 1 s for a witness.
+    int earlierCount = cluster.capturedHashes.size();
+    cluster.advanceMs(3000);
 
-    assertThat(cluster.getMatchTimeMs()).isGreaterThan(cluster.nowUs / 1000 - 10);
+    List<Integer> numbers =
+        cluster.acknowledged.stream()
+            .skip(earlierCount)
+            .map(manifest -> manifest.segment().number())
+            .toList();
+    assertThat(numbers).hasSizeGreaterThan(10).allMatch(number -> number > skippedNumber);
+    assertThat(numbers.get(numbers.size() - 1) - numbers.get(0)).isLessThan(30);
+    cluster.assertConverged();
   }
 
   @Test

@@ -30,6 +30,7 @@ public final class ProtocolClock {
   private boolean timelinesAgree;
   private boolean current;
   private int agreeingFrameCount;
+  private boolean roundTripRequested;
 
   /** A venue with a short playout delay must have a fast tower, so its records are fresher. */
   public void setPlayoutDelayMs(int playoutDelayMs) {
@@ -56,6 +57,7 @@ public final class ProtocolClock {
     lowerOffsetUs = Math.max(lowerOffsetUs, lowerUs);
     upperOffsetUs = Math.min(upperOffsetUs, upperUs);
     current = true;
+    roundTripRequested = false;
   }
 
   /** Returns whether earlier round trips put match time well past an edge's answer. */
@@ -142,9 +144,14 @@ public final class ProtocolClock {
     return !Double.isInfinite(lowerOffsetUs);
   }
 
+  /** Notes that match time may have stepped back, which only a round trip can prove. */
+  public void requestRoundTrip() {
+    roundTripRequested = true;
+  }
+
   /** Returns whether another round trip could give deadlines more time. */
   public boolean needsRoundTrip() {
-    return isSet() && upperOffsetUs - lowerOffsetUs > assumedRecordAgeUs;
+    return isSet() && (roundTripRequested || upperOffsetUs - lowerOffsetUs > assumedRecordAgeUs);
   }
 
   private boolean hasRoundTrip() {

@@ -91,13 +91,29 @@ final class LiveCursor {
   }
 
   void onTimeline(Timeline timeline) {
-    schedule.addTimeline(timeline);
+    Timeline.Stream progress = timeline.findStream(stream.streamId());
+    if (progress == null || checkJumpTime(progress.latestNumber(), timeline.timeMs())) {
+      schedule.addTimeline(timeline);
+    }
   }
 
   void onManifest(Manifest manifest) {
-    if (manifest.segment().streamId() == stream.streamId()) {
+    if (manifest.segment().streamId() == stream.streamId() && checkJumpTime(manifest.segment().number(), manifest.deadlineMs() - getPlayoutDelayMs())) {
       schedule.addManifest(manifest, stream.format().segmentMs(), getPlayoutDelayMs());
     }
+  }
+
+  /**
+   * Returns false, and requests the time, if a record after reserved numbers looks old. Match time
+   * may have resumed behind this clock, and skips on the new schedule would then cost later video.
+   */
+  private boolean checkJumpTime(int number, long timeMs) {
+    if (schedule.followsReservedNumbers(number, timeMs)
+        && clock.getEarliestTimeUs(timer.getNowUs()) / 1000 > timeMs + getPlayoutDelayMs() / 2) {
+      clock.requestRoundTrip();
+      return false;
+    }
+    return true;
   }
 
   /** Returns whether the position or a record is beyond {@code number} or {@code timeMs}. */

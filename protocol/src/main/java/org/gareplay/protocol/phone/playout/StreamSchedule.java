@@ -50,15 +50,18 @@ final class StreamSchedule {
     if (number >= latestNumber
         && (grid == null || !gridSigned || publishedAtMs < grid.getScheduledEndMs(number))) {
       // After reserved numbers, the directory with the longer duration may still be missing.
-      boolean jumped =
-          grid != null && number - grid.getNumberAt(publishedAtMs) > MIN_RESERVED_COUNT;
-      int intervalMs = jumped ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
+      int intervalMs = followsReservedNumbers(number, publishedAtMs) ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
       long epochMs = manifest.capturedAtMs() - (number + 1L) * intervalMs;
       replaceGrid(
           new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs),
           publishedAtMs);
     }
     addLatest(number, publishedAtMs);
+  }
+
+  /** Returns whether {@code number}, published by {@code timeMs}, is far ahead of the schedule. */
+  boolean followsReservedNumbers(int number, long timeMs) {
+    return grid != null && number - grid.getNumberAt(timeMs) > MIN_RESERVED_COUNT;
   }
 
   /**
