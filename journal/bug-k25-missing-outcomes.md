@@ -11,10 +11,13 @@ Cost: a wall clock that steps during the reboot shifts the skips by as much unti
 **After the schedule moves earlier** (open), a phone that hears nothing skips late. No phone can avoid that. Let its last record show number n at time t, with 2 s segments.
 If the camera changes to 200 ms, n + 20 is due at t + 6 s. If it does not, n + 20 is captured at t + 40 s, and skipping it at t + 6 s costs a phone that reconnects
 34 s of video. Both runs look the same to the phone. The origin could only refuse shorter segments, hold them ever longer, or stop numbering segments consecutively.
+Only the last keeps all video: one number per 200 ms in every format. It would break the apps, cuts and clip entries that count on consecutive numbers.
 Test, expected to fail: `FormatChangeTest.shouldSkipShorterSegmentsByTheirDeadlinesWithoutAnyRecord`.
 
-**After 12 hours** without a record (open), a phone stops skipping. A change to longer segments must pass every number that a silent phone may have skipped, so one of the two
-needs a limit. Test, expected to fail: `FormatChangeTest.shouldSkipOnScheduleAfterTwelveHoursWithoutAnyRecord`.
+**After 12 hours** without a record (open), a phone stops skipping until it hears one. Without a limit, it cannot play after [every outage](bug-long-outage-stops-running-phones.md).
+The phone cannot tell its own isolation from an outage of the servers, and servers whose clocks stopped cannot tell its length. They leave some finite count of numbers unused, so a phone that
+skips for ever passes that count in a longer outage, and loses the video after it. With the limit removed, `FormatChangeTest.shouldPlayAgainAfterAnOutageThatServersUnderestimate` fails for its
+outages of 800 minutes. The limit stays, because late skips cost no video. Test, expected to fail: `FormatChangeTest.shouldSkipOnScheduleAfterTwelveHoursWithoutAnyRecord`.
 
 **A phone that can only listen** from its start (fixed; campaign seed 811523) could not ask for the directory, and so verified nothing. Edges now have it and one rotation broadcast every 2 s, which
 removed that seed's 15 violations. Test: `TimelinePlayoutTest.shouldSkipOnAPhoneThatCanOnlyListenSinceItsStart`. Its airtime in a full bowl was not measured.

@@ -6,8 +6,14 @@
 
 **Fix.** Entries record the wall-clock offset. Without a witness, the leader resumes by the latest wall clock among the replicas that answer, up to 12 hours beyond the 10 minutes. If all those clocks precede the last entry, they were reset, and it jumps the whole 12 hours.
 
-**Open.** Clocks that stood still during the outage look like a short outage, and the silence remains, for as long as their error. Always jumping 12 hours, or leaving that many numbers unused, would end it. Neither was built: both change every restart of all servers, for which the manual promises 10 minutes.
+Clocks that stood still look like a short outage. So after every gap of 10 minutes in the log, each stream also leaves 12 hours of numbers unused, which is as far as a silent phone skips.
+Match time can then be behind a phone's clock. The first version failed on that: the phone applied the new schedule to its old clock, and skipped ahead again.
+It now ignores a jump of the numbers in a record that looks old, and asks for the time.
 
-**Test.** `MatchTimeTest.shouldResumeAtTrueTimeAfterAnOutageBeyondTheHorizon` and `shouldResumeAtTrueTimeAfterALongOutageResetsAllWallClocks`. `shouldResumeAtTrueTimeAfterALongOutageStopsAllWallClocks` is expected to fail.
+**Rejected unbuilt.** Always jumping 12 hours of match time: a running phone would get up to 216,000 skips at once. Phones as witnesses: one that is offline at the restart is never heard.
 
-**Cost.** 8 bytes per log entry. A wall clock that is ahead leaves more numbers unused.
+**Test.** `MatchTimeTest.shouldResumeAtTrueTimeAfterAnOutageBeyondTheHorizon`, `shouldResumeAtTrueTimeAfterALongOutageResetsAllWallClocks` and `shouldNotUseNumbersThatPhonesSkippedWhileAllWallClocksStopped`;
+`FormatChangeTest.shouldPlayAgainAfterAnOutageThatServersUnderestimate`. The last two failed before. They replace a test that demanded the true time, which no server can know.
+
+**Cost.** 8 bytes per log entry. The log does not say whether a witness survived, so every such outage leaves the gap, even within a group of pictures. One `requestSegments` cannot span it.
+A segment that was captured in the second before the origin resumed can still get a number that a phone has skipped.

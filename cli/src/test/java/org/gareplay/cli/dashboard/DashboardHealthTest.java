@@ -76,7 +76,8 @@ class DashboardHealthTest extends DashboardFixture {
   void reportsThatAllStreamsAreStopped() throws IOException {
     openHealthyDashboard();
     edge.streams =
-        List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES, 0, 0));
+        List.of(
+            new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES, 0, 0));
     assertProblem("Down", "no stream is live");
     assertThat(page.locator("#full-share")).hasText("0 %");
   }
@@ -134,7 +135,8 @@ class DashboardHealthTest extends DashboardFixture {
                         100,
                         0,
                         Map.of(),
-                        0, 0))
+                        0,
+                        0))
             .toList();
     origin.close();
     assertThat(page.locator("#problems")).containsText("camera-11");
@@ -153,7 +155,8 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(page.locator("#health")).hasText("Connecting");
 
     // The phones have enrolled, but have not reported an outcome yet.
-    edge.streams = List.of(new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40, 0, Map.of(), 0, 0));
+    edge.streams =
+        List.of(new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40, 0, Map.of(), 0, 0));
     edge.sampleCount = 15;
     assertThat(page.locator("#stream-health small")).hasText("40 viewers");
     assertThat(runStatus(0, "--json")).contains("\"state\" : \"CONNECTING\"");

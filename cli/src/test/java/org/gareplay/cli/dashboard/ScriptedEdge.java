@@ -59,7 +59,8 @@ final class ScriptedEdge implements AutoCloseable {
         viewerCount,
         0,
         Map.of(outcome, 1000L),
-        1000L * PLAYED_KBPS.getOrDefault(outcome, 0), 0);
+        1000L * PLAYED_KBPS.getOrDefault(outcome, 0),
+        0);
   }
 
   int getPort() {

@@ -28,7 +28,8 @@ public record EdgeStatus(
    * @param outcomeCounts cumulative outcomes that its viewers reported
    * @param playedKbpsSum the summed bitrates of those segments; only full and reduced ones add to
    *     it
-   * @param worstViewerShare the largest share of one phone in the recent outcomes without moving video
+   * @param worstViewerShare the largest share of one phone in the recent outcomes without moving
+   *     video
    */
   public record Stream(
       String name,
@@ -38,7 +39,7 @@ public record EdgeStatus(
       int unreportedViewerCount,
       Map<Outcome, Long> outcomeCounts,
       long playedKbpsSum,
- double worstViewerShare) {}
+      double worstViewerShare) {}
 
   /**
    * The newest segment of a stream.

@@ -76,7 +76,8 @@ class FormatChangeTest {
   /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */
   @ParameterizedTest
   @CsvSource({"20, true", "20, false", "800, true", "800, false"})
-  void shouldPlayAgainAfterAnOutageThatServersUnderestimate(int lostMinutes, boolean towerConnected) {
+  void shouldPlayAgainAfterAnOutageThatServersUnderestimate(
+      int lostMinutes, boolean towerConnected) {
     TestPhone phone = network.addMember();
     network.enrolViewers(5);
     network.streamSegments(2);

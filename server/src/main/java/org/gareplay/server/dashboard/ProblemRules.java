@@ -180,7 +180,10 @@ final class ProblemRules {
     Playback playback = stream.playback();
     boolean hasMajority = stream.viewerCount() > 2;
     List<String> problems = new ArrayList<>();
-    double frozenCount = playback.keyOnly() + playback.skipped() - (hasMajority ? stream.worstViewerFrozenCount() : 0);
+    double frozenCount =
+        playback.keyOnly()
+            + playback.skipped()
+            - (hasMajority ? stream.worstViewerFrozenCount() : 0);
     double movingCount = playback.full() + playback.reduced();
     if (movingCount < MIN_STREAM_MOTION_SHARE * (movingCount + frozenCount)) {
       problems.add(
@@ -192,7 +195,8 @@ final class ProblemRules {
               Playback.formatShare(playback.computeShare(playback.skipped()))));
     }
     if (Objects.requireNonNullElse(playback.computeShare(playback.unreported()), 0.0)
-        > MAX_UNREPORTED_SHARE && (playback.unreported() > 1 || !hasMajority)) {
+            > MAX_UNREPORTED_SHARE
+        && (playback.unreported() > 1 || !hasMajority)) {
       problems.add(
           String.format(Locale.ROOT, "%.0f viewer(s) report no playback", playback.unreported()));
     }

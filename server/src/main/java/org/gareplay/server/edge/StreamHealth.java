@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param publicationAgeMs time since its latest segment was published, or null before the first
  * @param playedMbps the mean bitrate of the viewers in {@code playback}, or null without any; all
  *     but moving video counts as 0
- * @param worstViewerFrozenCount the most that one phone adds to the key-only and skipped {@code playback}
+ * @param worstViewerFrozenCount the most that one phone adds to the key-only and skipped {@code
+ *     playback}
  */
 public record StreamHealth(
     String name,
@@ -22,7 +23,7 @@ public record StreamHealth(
     int viewerCount,
     Playback playback,
     @Nullable Double playedMbps,
- double worstViewerFrozenCount) {
+    double worstViewerFrozenCount) {
   /** How late a segment may be. An election of the origin's leader delays it by less. */
   private static final int MAX_PUBLICATION_DELAY_MS = 3000;
 
@@ -56,7 +57,7 @@ public record StreamHealth(
         stream.viewerCount(),
         playback,
         motionShare == null ? null : motionShare * movingMbps,
- stream.worstViewerShare() * (playback.keyOnly() + playback.skipped()));
+        stream.worstViewerShare() * (playback.keyOnly() + playback.skipped()));
   }
 
   /** Returns the mean bitrate of the viewers of all {@code streams}, or null without any. */
@@ -94,6 +95,6 @@ public record StreamHealth(
         viewerCount + other.viewerCount,
         playback.addPlayback(other.playback),
         averagePlayedMbps(List.of(this, other)),
- Math.max(worstViewerFrozenCount, other.worstViewerFrozenCount));
+        Math.max(worstViewerFrozenCount, other.worstViewerFrozenCount));
   }
 }

@@ -25,8 +25,8 @@ final class ClockJumps {
     long gapMs = entry.timeMs() - previousTimeMs;
     long sizeMs = Math.min(gapMs, previousWallOffsetMs - entry.wallOffsetMs());
     if (gapMs < MatchTimeService.HORIZON_MS) {
- return;
- }
+      return;
+    }
     outageEndsMs.add(entry.timeMs());
     if (sizeMs > 0 && previousWallOffsetMs != MatchEntry.UNKNOWN_WALL_OFFSET_MS) {
       jumps.addFirst(new Jump(entry.timeMs(), sizeMs));

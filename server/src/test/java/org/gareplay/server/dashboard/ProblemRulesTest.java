@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.util.List;
 import org.gareplay.server.dashboard.DeploymentStatus.Node;
-import org.gareplay.server.origin.OriginStatus;
-import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.edge.Playback;
 import org.gareplay.server.edge.StreamHealth;
+import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,11 +53,21 @@ class ProblemRulesTest {
     "0, 0, 0, 1, 1"
   })
   void shouldWarnOfAStreamOnlyOnTheReportsOfSeveralPhones(
-      double full, double skipped, double worstViewerFrozenCount, double unreported, int expectedCount) {
+      double full,
+      double skipped,
+      double worstViewerFrozenCount,
+      double unreported,
+      int expectedCount) {
     Playback playback = new Playback(full, 0, 0, skipped, unreported);
     StreamHealth stream =
         new StreamHealth(
-            "main", StreamHealth.State.LIVE, 0L, (int) playback.countViewers(), playback, 4.0, worstViewerFrozenCount);
+            "main",
+            StreamHealth.State.LIVE,
+            0L,
+            (int) playback.countViewers(),
+            playback,
+            4.0,
+            worstViewerFrozenCount);
 
     assertThat(
             ProblemRules.listWarnings(

@@ -134,7 +134,8 @@ class StatusWindowTest {
             10,
             0,
             Map.of(Outcome.FULL, fullCount, Outcome.SKIPPED, skippedCount),
-            4000 * fullCount, 0);
+            4000 * fullCount,
+            0);
     return new EdgeStatus(
         0, 0, 0, List.of(stream), List.of(), Map.of("downlink_bytes", downlinkBytes));
   }

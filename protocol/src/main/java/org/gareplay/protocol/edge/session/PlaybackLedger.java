@@ -40,8 +40,8 @@ public final class PlaybackLedger {
     private final Deque<ReportedOutcome> recentOutcomes = new ArrayDeque<>(2);
 
     public Viewer(int phoneId) {
- this.phoneId = phoneId;
- }
+      this.phoneId = phoneId;
+    }
 
     /** Adds the shares of the phone's recent outcomes, which sum to 1 however many it reported. */
     public void addRecentShares(Map<Outcome, Double> viewerCounts) {
@@ -93,7 +93,8 @@ public final class PlaybackLedger {
       long maxCount = 0;
       for (FrozenReport report : frozenReports) {
         totalCount += report.count();
-        maxCount = Math.max(maxCount, countsByPhoneId.merge(report.phoneId(), report.count(), Long::sum));
+        maxCount =
+            Math.max(maxCount, countsByPhoneId.merge(report.phoneId(), report.count(), Long::sum));
       }
       return (double) maxCount / Math.max(1, totalCount);
     }
@@ -212,7 +213,7 @@ public final class PlaybackLedger {
               unreportedCount,
               new EnumMap<>(account.outcomeCounts),
               account.playedKbpsSum,
- account.computeWorstViewerShare()));
+              account.computeWorstViewerShare()));
     }
     return streams;
   }

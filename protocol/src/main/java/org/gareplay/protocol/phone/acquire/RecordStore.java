@@ -332,7 +332,11 @@ public final class RecordStore {
       }
       catalogue
           .listScanSequences(SCAN_BATCH_SIZE)
-          .forEach(sequence -> requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, sequence), RecordRequests.Route.RADIO_ONLY));
+          .forEach(
+              sequence ->
+                  requests.requestRecord(
+                      new RecordKey(RecordKey.Kind.CLIP, sequence),
+                      RecordRequests.Route.RADIO_ONLY));
     }
   }
 
@@ -383,10 +387,10 @@ public final class RecordStore {
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
       if (isApplicable(record, clip, fromEdge)) {
- applyClipEntry(record);
- } else {
- catalogue.addOlderEntry(record);
- }
+        applyClipEntry(record);
+      } else {
+        catalogue.addOlderEntry(record);
+      }
       if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) {
         requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
       }
@@ -401,22 +405,23 @@ public final class RecordStore {
 
   private void applyClipEntry(SignedRecord record) {
     ClipEntry clip = (ClipEntry) record.getBody();
-      boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
-      boolean changed = catalogue.addEntry(record, this::reportUnconfirmed);
-      if (catalogue.findClip(clip.name()) != null) {
-        requests.cancelRequest(RecordKey.forClipName(clip.name()));
-        if (wasUnconfirmed && !changed) {
-          listener.onClipConfirmationChanged(clip.name(), true);
-        }
+    boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
+    boolean changed = catalogue.addEntry(record, this::reportUnconfirmed);
+    if (catalogue.findClip(clip.name()) != null) {
+      requests.cancelRequest(RecordKey.forClipName(clip.name()));
+      if (wasUnconfirmed && !changed) {
+        listener.onClipConfirmationChanged(clip.name(), true);
       }
-      if (changed) {
-        removeWithdrawnUpload(clip);
-        listener.onCatalogueChanged(clip);
-      }
+    }
+    if (changed) {
+      removeWithdrawnUpload(clip);
+      listener.onCatalogueChanged(clip);
+    }
   }
 
   private boolean isApplicable(SignedRecord record, ClipEntry clip, boolean fromEdge) {
-    return catalogue.isNew(record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
+    return catalogue.isNew(
+        record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
   }
 
   private boolean isForeign(SignedRecord record) {
@@ -464,7 +469,8 @@ public final class RecordStore {
     if (body instanceof ClipEntry clip) {
       return clip.matchId() == directory.matchId()
           && (isApplicable(record, clip, fromEdge)
-              || (requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence())) && catalogue.findRecord(clip.sequence()) == null));
+              || (requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))
+                  && catalogue.findRecord(clip.sequence()) == null));
     }
     return record.getKeyIndex() >= keys.getSettledCount();
   }

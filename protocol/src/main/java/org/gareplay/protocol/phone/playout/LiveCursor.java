@@ -98,7 +98,9 @@ final class LiveCursor {
   }
 
   void onManifest(Manifest manifest) {
-    if (manifest.segment().streamId() == stream.streamId() && checkJumpTime(manifest.segment().number(), manifest.deadlineMs() - getPlayoutDelayMs())) {
+    if (manifest.segment().streamId() == stream.streamId()
+        && checkJumpTime(
+            manifest.segment().number(), manifest.deadlineMs() - getPlayoutDelayMs())) {
       schedule.addManifest(manifest, stream.format().segmentMs(), getPlayoutDelayMs());
     }
   }

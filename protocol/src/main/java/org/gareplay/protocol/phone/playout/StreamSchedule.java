@@ -50,7 +50,10 @@ final class StreamSchedule {
     if (number >= latestNumber
         && (grid == null || !gridSigned || publishedAtMs < grid.getScheduledEndMs(number))) {
       // After reserved numbers, the directory with the longer duration may still be missing.
-      int intervalMs = followsReservedNumbers(number, publishedAtMs) ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
+      int intervalMs =
+          followsReservedNumbers(number, publishedAtMs)
+              ? Math.max(segmentMs, manifest.durationMs())
+              : segmentMs;
       long epochMs = manifest.capturedAtMs() - (number + 1L) * intervalMs;
       replaceGrid(
           new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs),

@@ -93,7 +93,8 @@ class RateControlTest {
   @Test
   @ExpectedToFail("The same reports from weak phones must lower the rendition")
   void shouldKeepRenditionBesidePhonesThatImitateWeakOnes() {
-    setPhones(10, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, true, false), SUFFICIENT_SHARE);
+    setPhones(
+        10, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, true, false), SUFFICIENT_SHARE);
 
     assertThat(venue.runFor(SETTLED_US)).containsOnly(TOP_KBPS);
   }

@@ -101,7 +101,8 @@ class ContentionBudgetTest {
   }
 
   private ContentionBudget createBudget(int contentionPercent, boolean reached, boolean connected) {
-    ContentionBudget budget = new ContentionBudget(timer, new Locality(TestNetwork.SINGLE_BLOCK, 0));
+    ContentionBudget budget =
+        new ContentionBudget(timer, new Locality(TestNetwork.SINGLE_BLOCK, 0));
     budget.setGranted(new SpareAirtime(contentionPercent, 0));
     budget.setSources(reached, connected);
     return budget;
