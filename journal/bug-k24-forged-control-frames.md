@@ -7,10 +7,16 @@
 - **Forged feedback:** Three of 20 phones cut `full_share` to 0.57. They claimed a gain from every slower rate, which led from 36 to 9 Mbit/s; they reported misses; and they named members, whose frames collided with the heads'.
   The edge now disregards a minority's delivery if the claimed gain fails to appear, and its misses if it never asked for the video. Members ignore a sender that claims more than a generation has. Five seeds now play in full.
 - **The request budget:** Two alternating senders silenced all neighbours. A sender that keeps exceeding the budget is no longer counted.
-- **Open:** These rules catch only contradictions. Phones that imitate weak ones in every report and request cannot be told from weak ones, for which the rendition must fall.
-  Frames carry no authentication, so changing addresses evade both rules on the radio, and a forged address can make members ignore its owner. Equal errors under forged addresses still need the edge's checksums; no fix for those was attempted.
+- **Changing addresses** looked like a crowd that had spent the budget; a phone without a tower link then skipped. No rule can tell the two apart, so each request beyond the budget now earns every hearer
+  a hundredth of a request, divided by the blocks in range. A crowd that keeps to the budget earns nothing, and the credit is capped, so that a larger crowd cannot feed itself.
+- **Open, without a fix:** An imitator runs the honest protocol and discards frames at random. Every edge and neighbour then sees what it would see of a weak phone, so any rule treats both alike, and weak ones need the lower rendition.
+  One phone alone is disregarded, and each imitator needs a ticket.
+- **Open, frames under a head's address:** In virtual time, forged video and reports kept a mute head appointed for the whole 15 s, and delayed a crashed one's replacement from 0.4 to 1.2 s. The other heads repaired, and every segment played in full.
+  Wrong symbols under a head's address have it replaced. Receivers get the same bytes as from a working or a polluting head, and the head's own word is untrusted, so only authentication can fix this.
+  A key that all ticket holders share excludes no ticket holder, and a signature takes 64 bytes and a verification per frame. A hash chain per head, whose keys are disclosed late, would be cheap enough.
+  It changes every head's frame, the assignment and the lease rules, and was not built. Equal errors under forged addresses still need the edge's checksums.
 - **Failed attempts:** Ignoring senders of over 30 requests per second missed the forgers, of which members hear about 20; honest phones in sparse venues send as many.
 - **Test:** `RelayFaultTest.forgedFeedback_keepsTheRendition`, which failed before; `DeliveryLedgerTest`, `ContentionBudgetTest`, `MemberRelayTest`.
-  `LadderTest.shouldNotReportWhileNeighboursUseUpBudget` spent the budget with two senders, which is this attack; it now uses 40 at the same total rate.
-  Expected to fail: `ContentionBudgetTest.shouldNotLetOneSenderUnderChangingAddressesSilenceOthers`.
+  `ForgedFrameTest.shouldRepairPhoneWithoutTowerLinkBesideRequestsUnderChangingAddresses` failed before. A test in `LadderTest` demanded silence beside 40 senders at seven times the budget, which is this attack; it now demands exactly the phone's share.
+  Expected to fail: `RateControlTest.shouldKeepRenditionBesidePhonesThatImitateWeakOnes`, and two tests in `ForgedFrameTest`.
 - **Cost:** An honest phone whose channel worsens just as the rate falls can be left out of the quantiles for 30 s.

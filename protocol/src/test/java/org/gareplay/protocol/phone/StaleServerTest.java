@@ -69,6 +69,23 @@ class StaleServerTest {
   }
 
   @Test
+  void shouldKeepRenewedClipEntryAgainstDelayedOne() {
+    network.enrolViewers(5);
+    SignedRecord entry = origin.publishClip("goal", network.streamSegments(1));
+    origin.publishRotation();
+    origin.publishDirectory(false);
+    network.edges.forEach(edge -> edge.node.onRecord(network.getNowUs(), entry));
+    network.streamSegments(6);
+    TestPhone phone = network.addMember();
+    phone.receiveFilter = frame -> false;
+
+    phone.requestClip("goal");
+    network.streamSegments(4);
+
+    assertThat(phone.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
   void shouldKeepMatchAndTimeAgainstStaleEdge() {
     SignedRecord outdated = origin.publishDirectory(false);
     KeyGrant.Sealed grant = origin.sealGrant(network.createConfig(0, 1).ticket(), 0);

@@ -267,10 +267,14 @@ public final class ContentCatalogue {
       return true;
     }
     if (body instanceof ClipEntry clip && clipsBySequence.containsKey(clip.sequence())) {
-      // After a key rotation, the origin repeats the entries under the new key.
-      SignedRecord previous = Objects.requireNonNull(clipsBySequence.put(clip.sequence(), record));
-      if (record.getKeyIndex() > previous.getKeyIndex()
-          && clip.sequence() > clipsBySequence.lastKey() - ClipEntry.SYNCHRONISED_COUNT) {
+      // After a key rotation, the origin repeats the entries under the new key. A delayed message
+      // can still bring the earlier copy.
+      if (record.getKeyIndex()
+          <= Objects.requireNonNull(clipsBySequence.get(clip.sequence())).getKeyIndex()) {
+        return false;
+      }
+      clipsBySequence.put(clip.sequence(), record);
+      if (clip.sequence() > clipsBySequence.lastKey() - ClipEntry.SYNCHRONISED_COUNT) {
         renewedEntries.add(record);
       }
       clipsByName.computeIfPresent(
