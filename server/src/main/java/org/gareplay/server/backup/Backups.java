@@ -10,14 +10,20 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
+import org.gareplay.server.api.RecordingBackup;
+import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.StoredMatch;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -34,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, verifies and restores backups. A backup is a copy of one replica's log and segment
- * files, with a summary.
+ * files, with the recordings of open fan feeds and a summary.
  */
 public final class Backups {
   private static final String SUMMARY_FILE = "backup.json";
@@ -45,6 +51,7 @@ public final class Backups {
    * @param logSha256 reveals a truncated log, which a replica would accept as a torn write
    * @param partial whether acknowledged segments may be missing; false in a backup of 81c4eb3
    * @param lastEntryAt the wall-clock time up to which the backup is whole; null for older releases
+   * @param recordingBytes the size of the open fan feeds' recordings
    */
   public record Summary(
       int replicaId,
@@ -53,7 +60,8 @@ public final class Backups {
       int segmentCount,
       String logSha256,
       boolean partial,
-      @Nullable String lastEntryAt) {}
+      @Nullable String lastEntryAt,
+      long recordingBytes) {}
 
   private final byte[] signingKey;
   private final boolean partialAllowed;
@@ -94,6 +102,8 @@ public final class Backups {
       }
       StoredMatch match = new StoredMatch(copy, signingKey);
       complete &= copySegmentFiles(match, dataDirectories, copy);
+      RecordingBackup.copyRecordings(listOpenFeeds(match), dataDirectories, copy);
+      complete &= checkFeedMajority(match, dataDirectories);
       Summary summary = createSummary(match, copy, !complete);
       Files.writeString(
           staged.getPath().resolve(SUMMARY_FILE),
@@ -104,6 +114,36 @@ public final class Backups {
       staged.commitContent();
       return summary;
     }
+  }
+
+  private static Set<String> listOpenFeeds(StoredMatch match) {
+    return match
+        .getState()
+        .getCatalogue()
+        .listClips(
+            clip -> clip.kind() == Clip.Kind.FAN_FEED && clip.state() == Clip.State.PUBLISHED)
+        .stream()
+        .map(Clip::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns whether {@code directories} have each accepted piece, which only a majority stores. */
+  private boolean checkFeedMajority(StoredMatch match, List<Path> directories) throws IOException {
+    Set<Path> distinctDirectories = new HashSet<>();
+    for (Path directory : directories) {
+      distinctDirectories.add(directory.toRealPath());
+    }
+    Set<String> feedNames = listOpenFeeds(match);
+    boolean complete =
+        feedNames.isEmpty() || 2 * distinctDirectories.size() > match.getConfig().replicaCount();
+    if (!complete && !partialAllowed) {
+      throw new IOException(
+          ("%s may lack accepted video of the fans' cameras %s, which have not ended; run the"
+                  + " origin until they have, add a second replica's directory with another --data,"
+                  + " or pass --allow-partial")
+              .formatted(directories, feedNames));
+    }
+    return complete;
   }
 
   /** Returns whether the new file {@code target} provably has every committed entry. */
@@ -162,6 +202,13 @@ public final class Backups {
     StoredMatch match = openMatch(directory, expected);
     boolean complete =
         locateSegmentFiles(match, List.of(directory)).size() == match.listBlobs().size();
+    long recordingBytes = RecordingBackup.countBytes(directory);
+    if (recordingBytes != expected.recordingBytes() && !partialAllowed) {
+      throw new StorageFormatException(
+          "the recordings of fans' cameras have %d bytes, expected %d; --allow-partial accepts that"
+              .formatted(recordingBytes, expected.recordingBytes()));
+    }
+    complete &= recordingBytes == expected.recordingBytes();
     return createSummary(match, directory, expected.partial() || !complete);
   }
 
@@ -176,6 +223,7 @@ public final class Backups {
       Path copy = createPrivateDirectory(staged.getPath());
       copyPrivateFile(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
       copySegmentFiles(match, List.of(backup), copy);
+      RecordingBackup.copyRecordings(listOpenFeeds(match), List.of(backup), copy);
       summary = verifyContent(copy, summary);
       DirectoryMarkers.writeRestoredMarker(copy);
       if (inPlace) {
@@ -217,7 +265,8 @@ public final class Backups {
         match.getState().getTotalSegmentCount(),
         computeLogHash(directory),
         partial,
-        Objects.toString(match.findLastEntryTime(), null));
+        Objects.toString(match.findLastEntryTime(), null),
+        RecordingBackup.countBytes(directory));
   }
 
   private static String formatMatchId(StoredMatch match) {

@@ -3,6 +3,7 @@ package org.gareplay.server.storage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Comparator;
@@ -34,6 +35,9 @@ public final class Directories {
     for (Path entry : listEntries(directory)) {
       if (Files.getAttribute(entry, "unix:uid").equals(0)) {
         Files.setOwner(entry, owner);
+      }
+      if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+        copyOwnerToEntries(model, entry);
       }
     }
   }

@@ -93,7 +93,7 @@ public final class StagedPath implements AutoCloseable {
       Directories.syncPath(target.resolveSibling(""));
     } catch (IOException e) {
       for (Path entry : moved) {
-        Files.delete(entry);
+        Directories.deleteRecursively(entry);
       }
       throw e;
     }

@@ -1,0 +1,61 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.server.backup.Backups;
+import org.gareplay.server.backup.DirectoryRotation;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.storage.Directories;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The origins stop while an approved feed has accepted video that is not saved yet. */
+@Timeout(120)
+class FeedBackupTest {
+  private static final int SEGMENT_COUNT = 8;
+
+  @TempDir Path directory;
+
+  @Test
+  void shouldRestoreTheAcceptedVideoOfAnOpenFeed() throws Exception {
+    byte[] video =
+        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, SEGMENT_COUNT).toMp4();
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      String fan = origins.issueTicket(1);
+      String name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
+      origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+      LoopbackOrigins.parseSuccess(
+          origins.sendRequest(0, fan, "POST feeds/" + name + "/data?offset=0", video));
+      origins.close();
+      List<Path> sources = IntStream.range(0, 3).mapToObj(origins::getDataDirectory).toList();
+      Backups backups = new Backups(origins.keys.readSigningKey());
+      Path backup = directory.resolve("backup");
+      Backups.Summary summary = backups.createBackup(sources.subList(1, 3), backup);
+      DirectoryRotation.rotateDirectories(
+          sources, ".old", /* accessReset= */ false, (source, target) -> {});
+      backups.restoreBackup(backup, sources.get(summary.replicaId()));
+
+      origins.startServers();
+      for (int id = 0; id < 3; id++) {
+        origins.waitUntilHealthy(id);
+      }
+      LoopbackOrigins.waitUntil(
+          () -> origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode() != 503);
+      assertThat(origins.requestAsOperator(0, "GET streams/" + name + "/segments").path("segments"))
+          .hasSize(SEGMENT_COUNT);
+
+      assertThatThrownBy(
+              () ->
+                  backups.createBackup(
+                      List.of(directory.resolve("origin-2.old")), directory.resolve("single")))
+          .hasMessageContaining(name);
+      Directories.deleteRecursively(backup.resolve("gareplay-recordings"));
+      assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("recordings");
+    }
+  }
+}
