@@ -41,6 +41,7 @@ class LadderTest {
                   .toList(),
               1));
   private final TestPhone phone = network.addMember();
+  private boolean headsAudible = true;
 
   @Test
   void shouldAskHeadsThenMembersThenTower() {
@@ -56,6 +57,20 @@ class LadderTest {
 
     network.runFor(SECOND_US);
     assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldAskForLittleRepairOnceItsRadioFallsSilent() {
+    startHeads(1, IDLE_BEACON);
+    receiveNextSegment(0);
+    headsAudible = false;
+    network.runFor(SECOND_US / 2);
+    phone.clearTraffic();
+    network.streamSegments(2);
+
+    assertThat(listFeedback())
+        .hasSizeBetween(1, (int) (2 * SEGMENT_US / SECOND_US) + 1)
+        .allMatch(report -> report.deficits().size() == 1);
   }
 
   @ParameterizedTest
@@ -256,7 +271,7 @@ class LadderTest {
     network.repeatTask(
         20_000,
         () -> {
-          for (int block = 0; block < blockCount; block++) {
+          for (int block = 0; headsAudible && block < blockCount; block++) {
             phone.receiveBytes(
                 new Frame(
                         TestPhone.NEIGHBOUR_ID + block,

@@ -30,6 +30,9 @@ public final class FeedbackSender {
   /** A neighbour's report replaces this phone's if it asks for this share; repair has a surplus. */
   private static final double SUPPRESSING_SHARE = 0.8;
 
+  /** A phone that may have lost its receiver asks for one generation this often. */
+  private static final long SUSPECT_INTERVAL_US = 1_000_000;
+
   /** How much a phone needs a segment. */
   public enum Demand {
     /** Worth caching while it is live, if little is missing and heads are idle. */
@@ -53,6 +56,8 @@ public final class FeedbackSender {
 
   /** When the generations are examined next; a head's timer fires far more often. */
   private long scanDueUs = Times.NEVER_US;
+
+  private long reportedAtUs = Times.NEVER_US;
 
   public FeedbackSender(
       LocalTimer timer,
@@ -120,8 +125,13 @@ public final class FeedbackSender {
   /** Sends one feedback frame if any report is due. */
   public void onTimer() {
     Map<RecordKey, Need> keys = records.pollRequests();
+    boolean suspect = heads.isReceiverSuspect();
     GenerationState due =
-        !ladder.getBudget().isClosed() && timer.pollDeadline(scanDueUs) ? scheduleReports() : null;
+        !ladder.getBudget().isClosed()
+                && timer.pollDeadline(scanDueUs)
+                && (!suspect || timer.pollDeadline(reportedAtUs + SUSPECT_INTERVAL_US))
+            ? scheduleReports()
+            : null;
     if (due == null && keys.isEmpty()) {
       return;
     }
@@ -136,6 +146,7 @@ public final class FeedbackSender {
       relayId = FrameBody.Feedback.ANY_MEMBER;
     }
     if (due != null) {
+      reportedAtUs = timer.getNowUs();
       relayId = getRelayId(due);
       stallCount = Ladder.countStalls(due.need, due.getDeficit());
     }
@@ -150,7 +161,7 @@ public final class FeedbackSender {
           && generation.getDeficit() > 0
           && generation.need.radioDueUs != Times.FOREVER_US
           && getRelayId(generation) == relayId
-          && deficits.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
+          && deficits.size() < (suspect ? 1 : FrameBody.Feedback.MAX_ENTRY_COUNT)) {
         deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
         recordRequest(generation, relayId);
       }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.acquire;
 
+import org.gareplay.protocol.time.FailoverBudget;
 import java.util.Arrays;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.store.GenerationState;
@@ -21,6 +22,8 @@ public final class HeadActivity {
   private long idleAtUs = Times.NEVER_US;
   private long relayedAtUs = Times.NEVER_US;
   private long startedAtUs;
+  private long frameAtUs = Times.NEVER_US;
+  private boolean coveredAtFrame;
 
   /** By {@link Urgency}, when heads were last heard sending video of it or of a lower one. */
   private final long[] sentAtUs = {Times.NEVER_US, Times.NEVER_US, Times.NEVER_US};
@@ -35,6 +38,20 @@ public final class HeadActivity {
   /** Starts the time without a source, which must not count from before the phone listened. */
   public void start() {
     startedAtUs = timer.getNowUs();
+  }
+
+  /** Notes a frame of any kind and sender. */
+  public void onFrame() {
+    coveredAtFrame = isCovering();
+    frameAtUs = timer.getNowUs();
+  }
+
+  /**
+   * Returns whether the radio has fallen silent while heads covered this phone. Its receiver has
+   * then probably failed, and it would hear no repair.
+   */
+  boolean isReceiverSuspect() {
+    return coveredAtFrame && timer.getNowUs() - frameAtUs > FailoverBudget.SILENCE_US;
   }
 
   public void onDataFrame(GenerationState generation, boolean fromHead) {

@@ -291,6 +291,7 @@ public final class Phone implements PhoneNode {
     if (frame.fromHead()) {
       clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
     }
+    heads.onFrame();
     head.onFrame(frame, receivedAtUs, rssiDbm);
     if (frame.fromHead() && head.isActive()) {
       headRelay.onHeadFrame(frame.block());
