@@ -238,14 +238,14 @@ final class Sector {
     downloaders.expireDownloaders(nowUs);
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       // Half of a share stays free for replacements and direct downloads.
+      double share = getDownloaderShare(entry.getKey());
       int headCount =
-          (int)
-              Math.max(
-                  1,
-                  Math.min(
-                      DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
-                      getDownloaderShare(entry.getKey()) / 2));
-      headCount += entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount) ? 1 : 0;
+          (int) Math.max(1, Math.min(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, share / 2));
+      // A further head adds a downlink only if it gets a slot beside one for direct downloads.
+      if (entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount)
+          && headCount + 2 <= DownloaderBudget.getOptionalLimit(share)) {
+        headCount++;
+      }
       entry.getValue().leases.setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()));
       entry.getValue().updateHeads(nowUs, headCount);
     }
