@@ -63,6 +63,23 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
+  void recoveryWithoutASpareSlot_addsAndDropsNoHead() throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "cluster",
+                "duration_s=30",
+                "layout.0.phones=8",
+                "phones.downlink_mbps=2.5",
+                "tower.downloader_limit=3",
+                "streams.0.segment_ms=200",
+                "streams.0.renditions_mbps=[0.8,0.4]",
+                "events=[{'at_s':5,'duration_s':3,'action':'crash','recover':true,'target':{'role':'member','count':4}}]"));
+
+    assertAtMost(report, "false_takeovers", 0);
+  }
+
+  @Test
   void forgedFeedback_keepsTheRendition() throws IOException {
     Report report =
         runScenario(
@@ -145,7 +162,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("Heads without a receiver sense no carrier, and collide with their deputies")
   void headsThatLoseTheirReceiversInTurn_costNoOtherPhoneASegment() throws IOException {
     String fault = "'action':'cut','links':['radio_rx'],'target':{'role':'head','count':5}";
     for (int seed = 1; seed <= 6; seed++) {
@@ -169,7 +185,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("Without a fast head beside them, slow heads pass for a congested sector")
   void onlyHeadsWithBlockedDownlinks_areReplaced() throws IOException {
     for (int seed : List.of(7703, 7710, 7711)) {
       Report report =
@@ -185,6 +200,24 @@ class RelayFaultTest extends SimulationFixture {
                   "events=[{'at_s':6.92,'action':'crash','target':{'role':'head'}},{'at_s':7.43,'action':'set','target':{'role':'head'},'values':{'phones.downlink_mbps':0.05}}]"));
       assertThat(report.getMotionShareFrom(14)).isGreaterThan(0.9);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.3})
+  void allFiveHeadsWithSlowDownlinks_areReplaced(double downlinkMbps) throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "cluster",
+                "seed=7704",
+                "duration_s=18",
+                "warmup_s=5",
+                "layout.0.phones=20",
+                "streams=[{'name':'live','mbps':3,'segment_ms':200}]",
+                "events=[{'at_s':7.43,'action':'set','target':{'role':'head'},'values':{'phones.downlink_mbps':%s}}]"
+                    .formatted(downlinkMbps)));
+
+    assertThat(report.getMotionShareFrom(12)).isGreaterThan(0.99);
   }
 
   private Report blockThreeDownlinks() throws IOException {

@@ -391,8 +391,11 @@ class HeadSelectionTest {
 
   @Test
   void shouldNotFindHeadsSlowBesideNewHeadWithoutQueue() {
-    initialHeads.forEach(head -> head.downlinkDelayUs = 700_000);
+    network.phones.forEach(phone -> phone.downlinkDelayUs = 700_000);
     network.runFor(3 * SECOND_US);
+    network.phones.stream()
+        .filter(phone -> !phone.getStatus().head())
+        .forEach(phone -> phone.downlinkDelayUs = TestNetwork.TOWER_DELAY_US);
     network.listHeads().get(0).running = false;
 
     network.runFor(3 * SECOND_US / 2);

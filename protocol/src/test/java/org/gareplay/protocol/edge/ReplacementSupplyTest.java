@@ -30,6 +30,44 @@ class ReplacementSupplyTest {
     network.phones.forEach(TestPhone::clearTraffic);
   }
 
+  /** After a burst of loss this long, the edge leaves faults of the radio to the standbys. */
+  private void addLongLossBurst() {
+    network.radioLossShare = 1;
+    network.runFor(SECOND_US / 2);
+    network.radioLossShare = 0;
+    network.runFor(SECOND_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldStripeToSuccessorOfLostRadioBeforeAnyTakeover(boolean transmitterLost) {
+    TestPhone head = heads.get(0);
+    head.transmitFilter = frame -> transmitterLost ? null : frame;
+    head.receiveFilter = frame -> transmitterLost;
+    network.runFor(SECOND_US / 4);
+    network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(SECOND_US / 2);
+
+    assertThat(network.phones)
+        .filteredOn(phone -> !heads.contains(phone))
+        .flatMap(phone -> phone.listDownlink(DownlinkMessage.Stripe.class))
+        .anyMatch(stripe -> stripe.live() && stripe.quota() > 0);
+    network.runFor(SECOND_US);
+    assertThat(edge.listFailedHeadIds()).containsExactly(head.id);
+    assertThat(edge.getCounter("head_takeovers")).isZero();
+  }
+
+  @Test
+  void shouldKeepHeadThroughLossBurstOfAnObservedLength() {
+    addLongLossBurst();
+    heads.get(0).receiveFilter = frame -> false;
+    network.runFor(SECOND_US / 2);
+    heads.get(0).receiveFilter = frame -> true;
+    network.runFor(SECOND_US);
+
+    assertThat(network.listHeads()).isEqualTo(heads);
+  }
+
   @Test
   void shouldStripeToDeputiesWhileAllHoldersAreSilent() {
     heads.forEach(head -> head.towerConnected = false);
@@ -94,6 +132,7 @@ class ReplacementSupplyTest {
 
   @Test
   void shouldDismissSurplusDeputiesOnceOneOfThemHoldsTheLease() {
+    addLongLossBurst();
     network.startLiveSegment();
     network.phones.forEach(
         phone -> phone.receiveFilter = frame -> !(frame.body() instanceof FrameBody.LeaseReport));
@@ -105,6 +144,7 @@ class ReplacementSupplyTest {
 
   @Test
   void shouldDiscardQueueOfDismissedHeadWithoutReceiver() {
+    addLongLossBurst();
     TestPhone head = heads.get(0);
     head.receiveFilter = frame -> false;
     network.runFor(SECOND_US / 2);

@@ -35,6 +35,9 @@ public final class DownloaderBudget {
 
     /** For a silent phone, when it must have answered if it is alive and the tower works. */
     long answerDueUs = Times.FOREVER_US;
+
+    /** Whether it was the slot of a head that has failed. */
+    boolean failed;
   }
 
   private final Map<Integer, Slot> slotsByPhoneId = new HashMap<>();
@@ -98,17 +101,21 @@ public final class DownloaderBudget {
   }
 
   /**
-   * Returns whether the phone may download in place of a silent head. The reduced limit allows for
-   * downloads that continue beside another edge's, which a lost head's do not.
+   * Returns whether the phone may download in place of a failed head. The reduced limit allows for
+   * downloads that continue beside another edge's, which a failed head's do not.
+   *
+   * @param confirmed whether it has reported as a head; a dead appointee must not take the reserve
    */
-  public boolean canAdmitReplacement(int phoneId) {
+  public boolean canAdmitReplacement(int phoneId, boolean confirmed) {
     long abandonedCount =
         slotsByPhoneId.values().stream()
-            .filter(slot -> slot.answerDueUs != Times.FOREVER_US)
+            .filter(slot -> slot.failed || slot.answerDueUs != Times.FOREVER_US)
             .count();
     return abandonedCount > 0
         && fitsLimit(
-            phoneId, Math.min(limit + abandonedCount, totalLimit * (1 - RESERVED_SHARE / 2)));
+            phoneId,
+            Math.min(
+                limit + abandonedCount, totalLimit * (1 - RESERVED_SHARE / (confirmed ? 2 : 1))));
   }
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
@@ -218,6 +225,11 @@ public final class DownloaderBudget {
    */
   public void abandonDownload(long nowUs, int phoneId, long queueUs) {
     getSlot(phoneId).answerDueUs = nowUs + WINDOW_US + queueUs;
+  }
+
+  /** Notes that the ended download of {@code phoneId} was that of a head which has failed. */
+  public void markFailed(int phoneId) {
+    getSlot(phoneId).failed = !isDownloading(phoneId);
   }
 
   /** Frees the slot of a head that continues at another edge, which counts it from now on. */

@@ -39,6 +39,7 @@ final class Candidate {
   private boolean hasKey;
   private boolean claiming;
   private boolean appointedDeputy;
+  private boolean faulty;
   private boolean departed;
   private double reachDb;
   private int reachCount;
@@ -63,6 +64,7 @@ final class Candidate {
     stoppedAtUs = duty.isTransmitting() && !next.isTransmitting() ? nowUs : stoppedAtUs;
     duty = next;
     appointedDeputy = false;
+    faulty = false;
     dutySinceUs = nowUs;
     dismissedAtUs = next == Duty.MEMBER ? nowUs : dismissedAtUs;
     session.dutyRecord.setServing(nowUs, next == Duty.HEAD);
@@ -87,6 +89,16 @@ final class Candidate {
     return appointedDeputy;
   }
 
+  void markFaulty() {
+    assert duty == Duty.RETIRING : duty;
+    faulty = true;
+  }
+
+  /** Returns whether it is a former holder that had to hand its lease over because of a fault. */
+  boolean isFaulty() {
+    return faulty;
+  }
+
   /** Returns whether the phone's messages may predate its latest dismissal. */
   boolean isDismissalPending() {
     return session.getConfirmedAtUs() < dismissedAtUs;
@@ -97,10 +109,16 @@ final class Candidate {
     return nowUs - stoppedAtUs < 2 * FailoverBudget.LIMIT_US;
   }
 
-  void onHeartbeat(long nowUs, Heartbeat heartbeat) {
+  /** Notes a heartbeat, and returns the length of the radio silence on duty that it ends, or 0. */
+  long onHeartbeat(long nowUs, Heartbeat heartbeat) {
+    long previousReportedAtUs = reportedAtUs;
+    long previousReceivingAtUs = receivingAtUs;
     reportedAtUs = Math.min(nowUs, heartbeat.clockUs());
     claiming = heartbeat.claim() != null;
     receivingAtUs = reportedAtUs - 1000L * heartbeat.silenceMs();
+    return previousReceivingAtUs > dutySinceUs && receivingAtUs > previousReportedAtUs
+        ? previousReportedAtUs - previousReceivingAtUs
+        : 0;
   }
 
   /** Returns whether the newest heartbeat was that of a transmitting phone. */

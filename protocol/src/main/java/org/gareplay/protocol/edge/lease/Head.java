@@ -141,11 +141,23 @@ public final class Head {
     return unblocked;
   }
 
+  /**
+   * Returns for how long its heartbeats show that a message sent at {@code sentAtUs} has waited in
+   * its downlink. That is 0 if the message has arrived.
+   */
+  long getBackloggedUs(long sentAtUs) {
+    return session.getConfirmedAtUs() < sentAtUs ? getWaitUs(sentAtUs) : 0;
+  }
+
   private boolean isQueued(long lagUs) {
+    return getWaitUs(session.getConfirmedAtUs()) > lagUs;
+  }
+
+  /** Returns the time from {@code sinceUs} to its newest heartbeat, without stalls and the path. */
+  private long getWaitUs(long sinceUs) {
     long pathUs = 2 * (heartbeatAtUs - candidate.getReportedAtUs());
     long roundTripUs = session.roundTrip.getMinimumUs();
-    return heartbeatAtUs - Math.max(reportingSinceUs, session.getConfirmedAtUs())
-        > lagUs + Math.max(roundTripUs, pathUs);
+    return heartbeatAtUs - Math.max(reportingSinceUs, sinceUs) - Math.max(roundTripUs, pathUs);
   }
 
   /**

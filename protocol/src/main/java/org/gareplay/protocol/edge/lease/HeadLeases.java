@@ -35,6 +35,7 @@ public final class HeadLeases {
   private final HeadSelector selector;
   private final StandbyPrefetch prefetch;
   private final AssignmentSender sender;
+  private final DownlinkProbe probe;
   private final long createdAtUs;
 
   /** When the cluster arrived at this edge, perhaps from another one. */
@@ -59,6 +60,7 @@ public final class HeadLeases {
     selector = new HeadSelector(table, pool, monitor, downloaders, counters);
     prefetch = new StandbyPrefetch(table, pool, monitor, downloaders);
     sender = new AssignmentSender(downlink, table.leases, pool);
+    probe = new DownlinkProbe(table.heads, pool, downlink);
     createdAtUs = nowUs;
     arrivedAtUs = nowUs;
     monitor.resetEvidence(nowUs);
@@ -183,6 +185,7 @@ public final class HeadLeases {
     boolean member = !isHead(session);
     onMessage(nowUs, session);
     pool.onStatus(session);
+    probe.onStatus(nowUs, pool.getCandidate(session));
     table.substitutes.onStatus(nowUs, pool.getCandidate(session));
     if (pool.getCandidate(session).pollRestart()) {
       table.substitutes.onRestart(nowUs, pool.getCandidate(session));
@@ -205,7 +208,7 @@ public final class HeadLeases {
     if (heartbeat.claim() != null && !candidate.isClaiming()) {
       table.substitutes.onFirstClaim(nowUs, candidate);
     }
-    candidate.onHeartbeat(nowUs, heartbeat);
+    monitor.addReceptionGap(nowUs, candidate.onHeartbeat(nowUs, heartbeat));
     Duty duty = candidate.getDuty();
     boolean informed = session.getConfirmedAtUs() > candidate.getDutySinceUs();
     if (heartbeat.claim() != null) {
@@ -324,6 +327,19 @@ public final class HeadLeases {
       handedOverAtUs =
           handedOverAtUs == Times.NEVER_US ? stripedAtUs : Math.min(handedOverAtUs, stripedAtUs);
     }
+  }
+
+  /**
+   * Hands over the leases of the heads that lag because of their own links, and returns whether
+   * there were any. Their lag was then no congestion of the sector.
+   */
+  public boolean replaceSlowHeads(long nowUs) {
+    boolean replaced = false;
+    for (Head head : probe.pollSlowHeads(nowUs)) {
+      replaced |= selector.tryReplaceSlowHead(nowUs, head, probe::isProbed);
+    }
+    congestedAtUs = replaced ? Times.NEVER_US : congestedAtUs;
+    return replaced;
   }
 
   /** Replaces faulty heads, fills the vacancies, and rotates duty. */

@@ -7,6 +7,7 @@ import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.lease.Lease.State;
@@ -31,6 +32,12 @@ final class HeadSelector {
   /** As rare as other replacements that have not helped. */
   private static final double RECRUITMENTS_PER_SECOND = 1.0 / 30;
 
+  /** Bounds the churn on a bad channel. Beyond this budget, only standbys replace lost radios. */
+  private static final double RADIO_REPLACEMENTS_PER_SECOND = 0.1;
+
+  private static final int MAX_RADIO_REPLACEMENT_COUNT = 3 * HeadAssignment.MAX_HEAD_COUNT;
+
+  private final TokenBucket radioReplacements = new TokenBucket();
   private final TokenBucket recruitments = new TokenBucket();
   private final LeaseTable table;
   private final CandidatePool pool;
@@ -39,6 +46,7 @@ final class HeadSelector {
   private final Counters counters;
   private long reviewedAtUs = Times.NEVER_US;
   private long jammedUntilUs = Times.NEVER_US;
+  private long faultHandledAtUs = Times.NEVER_US;
   private boolean ownedElsewhere;
 
   HeadSelector(
@@ -128,8 +136,66 @@ final class HeadSelector {
       Candidate successor = fault == null ? null : pool.findStandby(nowUs, Candidate::isReceiving);
       if (fault != null && successor != null && lease.tryReplacement(nowUs)) {
         expireLease(nowUs, lease, fault, successor);
+      } else if (!hasDeputy(lease) && monitor.hasLostRadio(head)) {
+        replaceLostRadio(nowUs, lease);
       }
     }
+  }
+
+  /** Returns whether a standby has taken {@code lease} over since its holder last served. */
+  private static boolean hasDeputy(Lease lease) {
+    long servedAtUs = lease.getHolder().candidate.getServedAtUs();
+    return lease.substitutes.stream()
+        .anyMatch(
+            phone ->
+                phone.getDuty() == Duty.DEPUTY && phone.getDutySinceUs() > servedAtUs + SILENCE_US);
+  }
+
+  /**
+   * Replaces a holder before the standbys do, so that its successor starts with stripes. If the
+   * appointment may cross a takeover, it goes to the standby that takes over first.
+   */
+  private void replaceLostRadio(long nowUs, Lease lease) {
+    Predicate<Candidate> working =
+        standby ->
+            standby.getDuty() == Duty.STANDBY
+                && standby.isReady()
+                && !standby.isRadioSilent()
+                && standby.getReportedAtUs() > lease.getHolder().candidate.getServedAtUs();
+    Head head = lease.getHolder();
+    boolean crossing =
+        nowUs + head.session.roundTrip.getSmoothedUs() - head.candidate.getServedAtUs()
+            > OVERDUE_US;
+    Candidate first = pool.standbys.stream().filter(working).findFirst().orElse(null);
+    Candidate successor = pool.findStandby(nowUs, crossing ? standby -> standby == first : working);
+    if (successor != null
+        && radioReplacements.tryTake(
+            nowUs, 1, RADIO_REPLACEMENTS_PER_SECOND, MAX_RADIO_REPLACEMENT_COUNT)) {
+      handOverFaultyLease(nowUs, lease, Fault.RADIO, successor);
+    }
+  }
+
+  /** Hands the lease of {@code head} to a standby, if possible to a {@code preferred} one. */
+  boolean tryReplaceSlowHead(long nowUs, Head head, Predicate<Candidate> preferred) {
+    Lease lease = Objects.requireNonNull(table.findLease(head.session.phoneId));
+    Candidate successor = pool.findStandby(nowUs, preferred.and(Candidate::isReady));
+    successor = successor == null ? pool.findStandby(nowUs, Candidate::isReady) : successor;
+    if (successor == null || lease.getState() != State.ACTIVE || !lease.tryReplacement(nowUs)) {
+      return false;
+    }
+    handOverFaultyLease(nowUs, lease, Fault.SLOW, successor);
+    return true;
+  }
+
+  /** The holder transmits until its successor does, so a wrong verdict costs no video. */
+  private void handOverFaultyLease(long nowUs, Lease lease, Fault fault, Candidate successor) {
+    countFault(fault);
+    table.handOverFaultyLease(nowUs, lease, successor);
+    faultHandledAtUs = nowUs;
+  }
+
+  private void countFault(Fault fault) {
+    counters.increment("head_failures_" + fault.name().toLowerCase(Locale.ROOT));
   }
 
   /**
@@ -142,6 +208,7 @@ final class HeadSelector {
       if (monitor.getOverdueUs(nowUs, deputy) < 0
           && deputy.isReceiving()
           && !deputy.isAppointedDeputy()
+          && !deputy.isFaulty()
           && (!monitor.isUnheard(holder)
               || holder.getWitnessedAtUs() + monitor.getFrameGapUs() < deputy.getDutySinceUs())) {
         return deputy;
@@ -151,7 +218,7 @@ final class HeadSelector {
   }
 
   private void expireLease(long nowUs, Lease lease, Fault fault, @Nullable Candidate successor) {
-    counters.increment("head_failures_" + fault.name().toLowerCase(Locale.ROOT));
+    countFault(fault);
     table.revokeLease(nowUs, lease, false);
     if (successor != null) {
       table.replaceHolder(nowUs, lease, successor);
@@ -220,7 +287,12 @@ final class HeadSelector {
     boolean over = nowUs - sinceUs > TRIAL_US;
     int rating = monitor.rateRadio(holder, true);
     int advantage = monitor.rateRadio(substitute, false) - rating;
-    if (!served
+    if (substitute.isFaulty()
+        && substitute.getServedAtUs() < sinceUs - SILENCE_US / 2
+        && (served
+            || lease.substitutes.stream().anyMatch(other -> other.getServedAtUs() > sinceUs))) {
+      table.releaseSubstitute(nowUs, substitute, false); // Its radio has not returned.
+    } else if (!served
         && rating < 3
         && (advantage > 0 || (rating == 0 && over && lease.tryReplacement(nowUs)))) {
       expireLease(nowUs, lease, Fault.RADIO, substitute);
@@ -355,7 +427,9 @@ final class HeadSelector {
     pool.requestProbe(nowUs, head.candidate);
     boolean declining = !head.session.getStatus().headDutyAllowed();
     boolean surplus = table.heads.size() > targetCount;
-    if (!declining && table.heads.stream().anyMatch(other -> isFailing(other.candidate, surplus))) {
+    if (!declining
+        && (nowUs - faultHandledAtUs < LIMIT_US
+            || table.heads.stream().anyMatch(other -> isFailing(other.candidate, surplus)))) {
       return;
     }
     Candidate successor =

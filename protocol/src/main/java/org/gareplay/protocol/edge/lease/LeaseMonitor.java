@@ -23,6 +23,7 @@ final class LeaseMonitor {
   enum Fault {
     SILENT,
     RADIO,
+    SLOW,
     NOT_DELIVERING,
     POLLUTING
   }
@@ -36,11 +37,22 @@ final class LeaseMonitor {
   /** A head that is unheard for longer is more likely out of its peers' range than faulty. */
   private static final long MAX_MUTE_US = 15 * LIMIT_US;
 
+  /** A head that this share of the standbys' reports name has no gaps from its range alone. */
+  private static final double MIN_RELIABLE_SHARE = 0.8;
+
+  /** A radio counts as lost after this many times the longest recent burst of loss. */
+  private static final double GAP_MARGIN_FACTOR = 1.8;
+
+  /** The time constant of {@link #peakGapUs}. */
+  private static final double GAP_DECAY_US = 20e6;
+
   private final List<Head> heads;
   private final CandidatePool pool;
   private long heardAtUs = Times.NEVER_US;
   private long resetAtUs;
   private int cycleUs = 1;
+  private long peakGapUs;
+  private long peakGapAtUs;
 
   LeaseMonitor(List<Head> heads, CandidatePool pool) {
     this.heads = heads;
@@ -177,6 +189,42 @@ final class LeaseMonitor {
     return heardAtUs - candidate.getWitnessedAtUs() < MAX_MUTE_US
         && heardAtUs - candidate.getWitnessedAtUs() > OVERDUE_US
         && getUnheardUs(candidate) > getFrameGapUs() + OVERDUE_US / 2;
+  }
+
+  /**
+   * Returns whether a head that its standbys heard well has stopped transmitting or receiving,
+   * while they hear another head. Unlike a silent tower link, that is no stall, so the edge need
+   * not wait for a takeover.
+   */
+  boolean hasLostRadio(Head head) {
+    Candidate phone = head.candidate;
+    long timeoutUs =
+        Math.max(
+            Math.max(SILENCE_US, getFrameGapUs() + SILENCE_US / 2),
+            (long) (GAP_MARGIN_FACTOR * getPeakGapUs(heardAtUs)));
+    long receivingAtUs =
+        Math.max(resetAtUs, Math.max(head.appointedAtUs, phone.getReceivingAtUs()));
+    return head.audienceShare >= MIN_RELIABLE_SHARE
+        && phone.getWitnessedAtUs() > head.appointedAtUs
+        && Math.max(getUnheardUs(phone), phone.getReportedAtUs() - receivingAtUs) > timeoutUs
+        && heads.stream()
+            .anyMatch(
+                peer ->
+                    peer != head
+                        && peer.candidate.getWitnessedAtUs()
+                            > phone.getServedAtUs() + 3 * timeoutUs / 4);
+  }
+
+  private double getPeakGapUs(long nowUs) {
+    return peakGapUs * StrictMath.exp((peakGapAtUs - nowUs) / GAP_DECAY_US);
+  }
+
+  /** Notes a gap in the receptions of a phone on duty that has ended by itself. */
+  void addReceptionGap(long nowUs, long gapUs) {
+    if (gapUs < LIMIT_US && gapUs > getPeakGapUs(nowUs)) {
+      peakGapUs = gapUs;
+      peakGapAtUs = nowUs;
+    }
   }
 
   /** Returns what is wrong with the video of a head that reaches the edge, or null. */

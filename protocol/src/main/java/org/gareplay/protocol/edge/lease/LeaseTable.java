@@ -125,6 +125,22 @@ final class LeaseTable {
     host.onHeadReplaced(successor.session.phoneId, predecessor.session.phoneId);
   }
 
+  /** Like {@link #handOverLease}, but the holder has a fault, and its stripes are sent again. */
+  void handOverFaultyLease(long nowUs, Lease lease, Candidate successor) {
+    Head head = lease.getHolder();
+    head.session.dutyRecord.recordFailure(nowUs);
+    reportLoss(nowUs, lease);
+    handOverLease(nowUs, lease, successor, false);
+    head.candidate.markFaulty();
+    markSlotFailed(head);
+  }
+
+  private void markSlotFailed(Head head) {
+    if (head.supplied) {
+      downloaders.markFailed(head.session.phoneId);
+    }
+  }
+
   /** Gives the stripes that the holder has not transmitted to the other heads. */
   void reportLoss(long nowUs, Lease lease) {
     lossListener.accept(lease.getHolder());
@@ -139,6 +155,7 @@ final class LeaseTable {
       lease.markHolderLost();
       head.session.dutyRecord.recordFailure(nowUs);
       lossListener.accept(head);
+      markSlotFailed(head);
     }
     if (silent && head.supplied) {
       RoundTripEstimator roundTrip = head.session.roundTrip;
@@ -161,10 +178,18 @@ final class LeaseTable {
 
   /** Dismisses a phone that transmits without a lease. */
   void releaseSubstitute(long nowUs, Candidate candidate) {
+    releaseSubstitute(nowUs, candidate, true);
+  }
+
+  /**
+   * Dismisses a phone that transmits without a lease. Unless that is {@code planned}, it has
+   * failed.
+   */
+  void releaseSubstitute(long nowUs, Candidate candidate, boolean planned) {
     leases.forEach(lease -> lease.substitutes.remove(candidate));
     substitutes.endTerm(nowUs, candidate);
     pool.dismissPhone(nowUs, candidate);
-    host.onHeadRemoved(candidate.session.phoneId, true);
+    host.onHeadRemoved(candidate.session.phoneId, planned);
   }
 
   /**
@@ -205,9 +230,9 @@ final class LeaseTable {
     }
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.
     return !lease.getHolder().session.isVisitor()
-        && (lease.getState() == State.ACTIVE
-            ? downloaders.canAdmitWithMargin(lease.getHolderId())
-                || downloaders.canAdmitReplacement(lease.getHolderId())
-            : downloaders.canAdmitOptional(lease.getHolderId()));
+        && (downloaders.canAdmitReplacement(lease.getHolderId(), lease.getState() == State.ACTIVE)
+            || (lease.getState() == State.ACTIVE
+                ? downloaders.canAdmitWithMargin(lease.getHolderId())
+                : downloaders.canAdmitOptional(lease.getHolderId())));
   }
 }

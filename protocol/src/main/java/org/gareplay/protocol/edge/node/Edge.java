@@ -379,6 +379,11 @@ public final class Edge implements EdgeNode {
       reviewedAtUs = nowUs;
       sector.reviewSessions(nowUs);
     }
+    for (Cluster cluster : sector.getClusters()) {
+      if (cluster.leases.replaceSlowHeads(nowUs)) {
+        tower.discardEstimate();
+      }
+    }
     sector.updateHeads(nowUs, tower.getCautiousMbps());
     records.setCapacity(tower.getRecordMbps() * sector.getServedShare());
     long stripeBytes = scheduler.takeConfirmedBytes(nowUs);

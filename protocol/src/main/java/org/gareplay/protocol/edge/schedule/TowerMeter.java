@@ -68,6 +68,12 @@ public final class TowerMeter {
             : START_MBPS * StrictMath.pow(2, elapsedSeconds));
   }
 
+  /** Discards the measured capacity, because the lag that it rests on had another cause. */
+  public void discardEstimate() {
+    mbps = Double.POSITIVE_INFINITY;
+    cautiousMbps = Double.POSITIVE_INFINITY;
+  }
+
   public boolean isCongested() {
     return congested;
   }

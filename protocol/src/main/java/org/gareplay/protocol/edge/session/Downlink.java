@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.session;
 
+import java.util.Arrays;
 import java.util.List;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SignedRecord;
@@ -12,6 +13,12 @@ public final class Downlink {
   /** A head starts to transmit when the first message of its stripe arrives. */
   private static final int SYMBOLS_PER_MESSAGE = 5;
 
+  /** Bounds the load that the probes of all clusters add to a congested sector. */
+  private static final double PROBE_BYTES_PER_SECOND = 4_000;
+
+  private static final double MAX_PROBE_BURST_BYTES = 96_000;
+
+  private final TokenBucket probeBytes = new TokenBucket();
   private final EdgeHost host;
   private final Counters counters;
   private long untakenByteCount;
@@ -22,7 +29,10 @@ public final class Downlink {
   }
 
   public void sendMessage(int connectionId, DownlinkMessage message) {
-    byte[] bytes = message.toBytes();
+    sendBytes(connectionId, message.toBytes());
+  }
+
+  private void sendBytes(int connectionId, byte[] bytes) {
     countBytes(bytes.length);
     host.sendToPhone(connectionId, bytes);
   }
@@ -43,6 +53,23 @@ public final class Downlink {
   public void requestStatus(long nowUs, Session session) {
     session.onStatusRequested(nowUs);
     sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+  }
+
+  /**
+   * Sends a status request of {@code byteCount} bytes, whose answer measures the phone's downlink.
+   * Returns false if the budget for probes is used up.
+   */
+  public boolean trySendProbe(long nowUs, Session session, int byteCount) {
+    if (!probeBytes.tryTake(nowUs, byteCount, PROBE_BYTES_PER_SECOND, MAX_PROBE_BURST_BYTES)) {
+      return false;
+    }
+    counters.increment("downlink_probes");
+    session.onStatusRequested(nowUs);
+    // A phone ignores the bytes after a message's fields.
+    sendBytes(
+        session.connectionId,
+        Arrays.copyOf(new DownlinkMessage.StatusRequest(nowUs).toBytes(), byteCount));
+    return true;
   }
 
   /** Sends a phone on duty its assignment unless it has that one, and returns whether it did. */
@@ -74,6 +101,7 @@ public final class Downlink {
     int partSize = queueUs > FailoverBudget.OVERDUE_US / 2 ? 1 : SYMBOLS_PER_MESSAGE;
     int start = 0;
     int quota = stripe.quota();
+    session.addTransfer(stripe.edgeTimeUs(), stripe.getSizeBytes());
     session.countRelayedSymbols(Math.min(quota, symbols.size()));
     do {
       int end = Math.min(symbols.size(), start + partSize);

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge.session;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -16,6 +18,11 @@ public final class Session {
 
   /** A former head's audience is not measured, so the last verdict on it holds for this long. */
   private static final long ISOLATION_US = 30_000_000;
+
+  /** A transfer that is unconfirmed for this long was lost with the phone's link. */
+  private static final long TRANSFER_TIMEOUT_US = 30_000_000;
+
+  private record Transfer(long timeUs, int byteCount) {}
 
   public final int connectionId;
   public final int phoneId;
@@ -42,6 +49,7 @@ public final class Session {
   private long isolatedAtUs = Times.NEVER_US;
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private long relayedSymbolCount;
+  private final Deque<Transfer> unconfirmed = new ArrayDeque<>(1);
 
   /** Creates a session that continues the limits and the record of the phone's previous one. */
   public Session(
@@ -80,6 +88,7 @@ public final class Session {
   private void recordConfirmation(long nowUs, long edgeTimeUs, long holdUs) {
     if (edgeTimeUs > confirmedAtUs && edgeTimeUs <= nowUs) {
       confirmedAtUs = edgeTimeUs;
+      removeTransfersBefore(edgeTimeUs);
       roundTrip.addSample(nowUs - edgeTimeUs - holdUs);
     }
   }
@@ -119,6 +128,23 @@ public final class Session {
 
   void countRelayedSymbols(int symbolCount) {
     relayedSymbolCount += symbolCount;
+  }
+
+  /** Records {@code byteCount} bytes of video that were sent at {@code timeUs}. */
+  void addTransfer(long timeUs, int byteCount) {
+    removeTransfersBefore(timeUs - TRANSFER_TIMEOUT_US);
+    unconfirmed.addLast(new Transfer(timeUs, byteCount));
+  }
+
+  private void removeTransfersBefore(long timeUs) {
+    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().timeUs < timeUs) {
+      unconfirmed.removeFirst();
+    }
+  }
+
+  /** Returns the bytes of video that the phone was sent in any role, and has not confirmed. */
+  public long countUnconfirmedBytes() {
+    return unconfirmed.stream().mapToLong(Transfer::byteCount).sum();
   }
 
   /** Returns whether the ticket is for another sector, to which the phone may still be attached. */

@@ -1,12 +1,12 @@
 package org.gareplay.protocol.phone.acquire;
 
-import org.gareplay.protocol.time.FailoverBudget;
 import java.util.Arrays;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 
 /** What a phone hears the heads doing, and whether they reach it well enough. */

@@ -96,13 +96,22 @@ class DownloaderBudgetTest {
   }
 
   @Test
+  void shouldAdmitReplacementBesideDownloadOfFailedHead() {
+    budget.setTotalLimit(3);
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    budget.markFailed(HEAD_ID);
+
+    assertThat(budget.canAdmitReplacement(OTHER_ID, false)).isTrue();
+  }
+
+  @Test
   void shouldAdmitReplacementBesideAbandonedDownloadWithinTotalLimit() {
     budget.setTotalLimit(3);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    assertThat(budget.canAdmitReplacement(OTHER_ID)).isFalse();
+    assertThat(budget.canAdmitReplacement(OTHER_ID, true)).isFalse();
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
-    assertThat(budget.canAdmitReplacement(OTHER_ID)).isTrue();
+    assertThat(budget.canAdmitReplacement(OTHER_ID, true)).isTrue();
     budget.setTotalLimit(2);
-    assertThat(budget.canAdmitReplacement(OTHER_ID)).isFalse();
+    assertThat(budget.canAdmitReplacement(OTHER_ID, true)).isFalse();
   }
 }
