@@ -37,6 +37,17 @@ class EdgeFailoverTest {
   }
 
   @Test
+  void shouldCountPhonesOnceWhileTheirFormerEdgeKeepsTheirSessions() {
+    preferred.phonesConnected = false;
+
+    network.streamSegments(10);
+
+    assertThat(preferred.listClusters().get(0).phoneCount()).isEqualTo(12);
+    assertThat(backup.listClusters().get(0).phoneCount()).isEqualTo(12);
+    assertThat(backup.node.getStatus(network.getNowUs()).sectorPhoneCount()).isEqualTo(12);
+  }
+
+  @Test
   void shouldReturnLeaseToHeadThatComesBackFromBackupAtOnce() {
     List<Integer> headIds = preferred.listHeadIds();
     TestPhone head = network.phones.get(headIds.get(0));

@@ -23,6 +23,9 @@ public final class TestEdge implements EdgeHost {
   /** While false, the edge gets no timers and no messages from phones. */
   public boolean running = true;
 
+  /** While false, messages between the edge and phones are lost. */
+  public boolean phonesConnected = true;
+
   /** While false, the edge gets nothing from the origin. */
   public boolean originConnected = true;
 
@@ -78,13 +81,16 @@ public final class TestEdge implements EdgeHost {
   }
 
   void receiveMessage(int connectionId, byte[] message) {
-    if (running) {
+    if (running && phonesConnected) {
       node.onPhoneMessage(network.getNowUs(), connectionId, message);
     }
   }
 
   @Override
   public void sendToPhone(int connectionId, byte[] message) {
+    if (!phonesConnected) {
+      return;
+    }
     TestPhone phone = network.phones.get(connectionId);
     network.sendMessage(
         TestNetwork.Link.DOWNLINK,

@@ -1,5 +1,7 @@
 package org.gareplay.server.edge;
 
+import java.util.List;
+import java.util.Collections;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,6 +23,9 @@ public final class StatusWindow {
   private static final long RATE_WINDOW_MS = 4000;
 
   private static final int PEAK_SAMPLE_COUNT = 300;
+
+  /** The schedule's count of phones falls at most this many samples after their sessions end. */
+  private static final int COUNT_LAG_SAMPLE_COUNT = 15;
 
   /** Phones that look for an edge have enrolled and reported after this many samples. */
   private static final long STARTUP_SAMPLE_COUNT =
@@ -125,11 +130,16 @@ public final class StatusWindow {
   }
 
   PhonePeak measurePeak(EdgeStatus status) {
+    if (phoneSamples.isEmpty()) {
+      return new PhonePeak(0, 0);
+    }
+    List<PhoneSample> history = List.copyOf(phoneSamples);
+    List<Integer> counts = history.stream().map(PhoneSample::phoneCount).toList();
+    int peakCount = Collections.max(counts);
+    // Earlier timeouts left the peak whole, so their phones had moved to another edge.
+    int startIndex = Math.max(0, counts.lastIndexOf(peakCount) - COUNT_LAG_SAMPLE_COUNT);
     return new PhonePeak(
-        phoneSamples.stream().mapToInt(PhoneSample::phoneCount).max().orElse(0),
-        phoneSamples.isEmpty()
-            ? 0
-            : getTimedOutCount(status) - phoneSamples.getFirst().timedOutCount());
+        peakCount, getTimedOutCount(status) - history.get(startIndex).timedOutCount());
   }
 
   private static int countSectorPhones(EdgeStatus status) {

@@ -80,6 +80,26 @@ class StatusWindowTest {
   }
 
   @Test
+  void ignoresTheTimeoutsOfPhonesThatMovedToAnotherEdge() {
+    addSamples(0, 10, createSectorStatus(3, 0));
+    addSamples(10, 30, createSectorStatus(3, 3));
+    EdgeStatus empty = createSectorStatus(0, 3);
+    addSamples(30, 40, empty);
+
+    assertThat(window.measureActivity(40_000, empty).peak().isLost(0)).isFalse();
+  }
+
+  @Test
+  void countsTimeoutsThatTheSectorsCountFollowsLate() {
+    addSamples(0, 60, createSectorStatus(3, 0));
+    addSamples(60, 67, createSectorStatus(3, 3));
+    EdgeStatus empty = createSectorStatus(0, 3);
+    addSamples(67, 80, empty);
+
+    assertThat(window.measureActivity(80_000, empty).peak().isLost(0)).isTrue();
+  }
+
+  @Test
   void keepsASlowTowersDemandWhileTheEdgeProbesForMore() {
     addSamples(0, 5, createBlockStatus(0.5, 1.9));
     EdgeStatus probing = createBlockStatus(0.5, 0.6);

@@ -143,7 +143,8 @@ final class Topology {
     int[] counts = new int[blocks.size()];
     int[] visitorCounts = new int[blocks.size()];
     for (BlockReport report : reports) {
-      counts[report.block()] += report.phoneCount();
+      // A block's former edge keeps the sessions of phones that have moved, until they expire.
+      counts[report.block()] = Math.max(counts[report.block()], report.phoneCount());
       report.visitorBlocks().stream()
           .filter(block -> block < blocks.size())
           .forEach(block -> visitorCounts[block]++);

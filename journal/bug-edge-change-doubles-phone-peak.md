@@ -1,0 +1,11 @@
+# A change of edge doubled the sector's peak
+
+Found by the independent test of the clients. Three phones moved to the other edge, and two left later. `status` reported a lasting outage: "1 phone(s) remain of 6".
+
+**Cause.** The former edge keeps silent sessions for 30 s, and the coordinator added up all edges' counts of a block. The sessions' expiry also counted as phones that fell silent.
+
+**Fix.** A block counts as many phones as its fullest edge reports. Timeouts count only from 15 s before the peak last stood.
+
+**Tests.** `EdgeFailoverTest.shouldCountPhonesOnceWhileTheirFormerEdgeKeepsTheirSessions` and `StatusWindowTest.ignoresTheTimeoutsOfPhonesThatMovedToAnotherEdge` failed before.
+
+**Cost.** A block that stays split between edges is undercounted, also for its share of downloader slots. The former edge's sessions still show under No reports until they expire.
