@@ -1,5 +1,7 @@
 package org.gareplay.player;
 
+import java.util.ArrayList;
+import com.microsoft.playwright.Route;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatList;
 import static org.gareplay.player.ScriptedClient.MAIN_STREAM_ID;
@@ -276,6 +278,32 @@ class ReplayPageTest extends PageFixture {
     assertThat(page.locator("#replay-title")).hasText("Goal");
     client.publishClip(2, "goal", "Own goal", false);
     assertThat(page.locator("#replay-title")).hasText("Own goal");
+  }
+
+  @Test
+  void leavesConnectionsForVideoWhileThumbnailsAndCutsHang() {
+    List<Route> unanswered = new ArrayList<>();
+    page.route("**/api/origin/**", unanswered::add);
+    page.setViewportSize(420, 2000);
+    for (int sequence = 1; sequence <= 6; sequence++) {
+      client.publishClip(sequence, "clip-" + sequence, "Goal", false);
+    }
+    page.evaluate("document.getElementById('all-thumbnails').checked = true");
+    assertThat(page.locator(".thumbnail img")).hasCount(6);
+    client.playSegment(0, FULL, segments.get(0));
+    for (int tapIndex = 0; tapIndex < 3; tapIndex++) {
+      page.click("#last-ten");
+      assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
+      page.click("#back-to-live");
+    }
+
+    assertThatList(unanswered.stream().map(route -> route.request().method()).toList())
+        .containsExactlyInAnyOrder("GET", "POST");
+    for (int index = 0; index < 6 + 3; index++) {
+      int requestIndex = index;
+      page.waitForCondition(() -> unanswered.size() > requestIndex);
+      unanswered.get(index).abort();
+    }
   }
 
   @Test

@@ -7,6 +7,21 @@ export const createFromTemplate = (id) => document.importNode(getElement(id).con
 
 export const waitMs = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
+/** Returns a function that runs its tasks one at a time, in order. */
+function createQueue() {
+  let tail = Promise.resolve();
+  return (task) => {
+    const result = tail.then(task);
+    tail = result.catch(() => {});
+    return result;
+  };
+}
+
+// Browsers open six connections per host, and a request to a stalled origin holds one for 30 s.
+// These queues, an upload and a feed together leave two for the video and the phone's state.
+export const enqueueCut = createQueue();
+export const enqueueOriginRead = createQueue();
+
 export function showToast(message) {
   const toast = getElement('toast');
   toast.textContent = message;

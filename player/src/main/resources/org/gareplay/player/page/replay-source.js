@@ -1,4 +1,4 @@
-import { callApi, showToast, waitMs } from './common.js';
+import { callApi, enqueueCut, showToast, waitMs } from './common.js';
 
 const LAST_SECONDS = 10;
 /** The origin's entry for a cut reaches the phone by radio, normally within a second. */
@@ -71,7 +71,7 @@ export class ReplaySource {
   /** Returns the directory of the origin's clip, or null if there is none. */
   async #saveCut(stream, last) {
     try {
-      const { name } = await callApi('POST', 'origin/clips', { stream, last_seconds: LAST_SECONDS, last });
+      const { name } = await enqueueCut(() => callApi('POST', 'origin/clips', { stream, last_seconds: LAST_SECONDS, last }));
       this.#paths.push(getClipPath(name));
       showToast('Saved to Replays');
       return getClipPath(name);

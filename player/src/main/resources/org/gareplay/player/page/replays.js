@@ -1,4 +1,4 @@
-import { callApi, createFromTemplate, getElement } from './common.js';
+import { callApi, createFromTemplate, enqueueOriginRead, getElement } from './common.js';
 
 const HEADINGS_BY_RANK = { pinned: 'Pinned', official: 'Official', fan: 'From fans' };
 /** Holds every pinned replay, and leaves the next group within a short scroll. */
@@ -13,8 +13,19 @@ function createThumbnail(clip, useOrigin) {
     const properties = { src: `/${path}.mp4#t=${THUMBNAIL_POSITION_S}`, muted: true, playsInline: true, preload: 'auto' };
     return Object.assign(document.createElement('video'), properties);
   }
-  const properties = { loading: 'lazy', alt: '', src: `/api/origin/${path}` };
-  return useOrigin ? Object.assign(new Image(), properties) : '';
+  return useOrigin ? createOriginImage(`/api/origin/${path}`) : '';
+}
+
+/** Returns an image that loads once it has become visible. */
+function createOriginImage(url) {
+  const image = Object.assign(new Image(), { alt: '' });
+  const observer = new IntersectionObserver((entries) => {
+    if (!entries.some(({ isIntersecting }) => isIntersecting)) return;
+    observer.disconnect();
+    enqueueOriginRead(() => image.isConnected && Object.assign(image, { src: url }).decode()).catch(() => {});
+  });
+  observer.observe(image);
+  return image;
 }
 
 function formatDuration(durationMs) {

@@ -1,4 +1,4 @@
-import { callApi, describeError, getElement, isOutcomeUnknown, setText, showNotice } from './common.js';
+import { callApi, describeError, enqueueOriginRead, getElement, isOutcomeUnknown, setText, showNotice } from './common.js';
 
 const MAX_UPLOAD_MIB = 256;
 const PENDING_KEY = 'gareplay.pending-uploads.v1';
@@ -121,7 +121,7 @@ async function recoverResult(upload) {
 /** Returns a key of DECISIONS. While the origin is unreachable, an upload is pending. */
 async function fetchDecision(name) {
   try {
-    const { state, approved } = await callApi('GET', `origin/clips/${encodeURIComponent(name)}`);
+    const { state, approved } = await enqueueOriginRead(() => callApi('GET', `origin/clips/${encodeURIComponent(name)}`));
     return state === 'withdrawn' && !approved ? 'rejected' : state;
   } catch (error) {
     return error.status === 404 ? 'unknown' : 'pending';
