@@ -22,7 +22,8 @@ Single seeds of the first ground still give 2.3 to 3.3, with a sample and with e
 **Failed attempts.** Loading the tower with the messages of the unsampled members made the sample too low: 2.04 against 2.77 with top-ups, and 2.28 against 2.97 with control messages alone.
 The venue planner's journal lists four earlier attempts. A test that limited the mean of seeds 1 to 4 to 10 % failed with the fix: four seeds cannot resolve 10 %, and enough would take minutes.
 
-**Tests.** `PlanCommandTest.smallSampleNearTheTarget_decidesNothing`, which failed before, and its bad inputs. `MatchDayTest.crowdOnASmallTower_isWithinOneRenditionOfItsSampleWhenScoringStarts` failed before.
-It replaces a test, expected to fail, that asked 10 % of a single seed.
+**Tests.** `PlanCommandTest.smallSampleNearTheTarget_decidesNothing`, which failed before, and its bad inputs. `MatchDayTest.crowdOnASmallTower_playsWithinTenPercentOfItsSample` compares 40 seeds of the sample
+with 20 of the crowd over the whole scored time: 3.09 against 2.88 Mbit/s. The first test asked 10 % of a single seed; an independent review found that unsound, since seeds 2, 4 and 6 differ by 16 to 25 %.
+It rejected the second one, a limit of one rendition on two seeds, as weaker, and proposed this one. It takes 13 minutes of CPU time.
 
 **Cost.** The shortest run is a fifth longer, which uses up most of the time limit's reserve; a plan was not timed again. A very large ground may get a wider channel than it needs, or exit code 1, until it is planned with a longer time limit.

@@ -1,5 +1,11 @@
 package org.gareplay.emulator.plan;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -52,26 +58,31 @@ class MatchDayTest {
   }
 
   @Test
-  void crowdOnASmallTower_isWithinOneRenditionOfItsSampleWhenScoringStarts() throws IOException {
-    // Two seeds of one crowd also differ by a rendition: 2.4 or 3.2 Mbit/s.
-    assertThat(simulateSmallTower(100)).isCloseTo(simulateSmallTower(10), within(0.8));
+  void crowdOnASmallTower_playsWithinTenPercentOfItsSample() throws Exception {
+    // Single seeds give 2.3 to 3.3 Mbit/s, so only a mean resolves 10 %.
+    assertThat(simulateSmallTower(10, 40)).isCloseTo(simulateSmallTower(100, 20), withinPercentage(10));
   }
 
-  /** Returns the mean bitrate of two seeds in the first two scored seconds. */
-  private double simulateSmallTower(int phoneCount) throws IOException {
-    DoubleSummaryStatistics playedMbps = new DoubleSummaryStatistics();
-    for (int seed = 1; seed <= 2; seed++) {
+  /** Returns the mean bitrate of the seeds 1 to {@code seedCount}. */
+  private double simulateSmallTower(int phoneCount, int seedCount) throws Exception {
+    List<Callable<Report>> runs = new ArrayList<>();
+    for (int seed = 1; seed <= seedCount; seed++) {
       Scenario scenario =
           createSample(
               List.of(createBlock(0, 4), createBlock(8, 4), createBlock(16, 4)),
               "seed=" + seed,
               "tower.sector_mbps=10",
               "layout.0.phones=" + phoneCount);
-      Scenario shortened =
-          scenario.withValues(Map.of("duration_s", String.valueOf(scenario.durationS() - 4)));
-      playedMbps.accept(
-          Simulation.runSimulation(shortened, directory.resolve("out"), 2)
-              .getNumber("played_mbps"));
+      runs.add(() -> Simulation.runSimulation(scenario, directory.resolve("out-" + scenario.seed()), 1));
+    }
+    DoubleSummaryStatistics playedMbps = new DoubleSummaryStatistics();
+    ExecutorService executor = Executors.newFixedThreadPool(4);
+    try {
+      for (Future<Report> run : executor.invokeAll(runs)) {
+        playedMbps.accept(run.get().getNumber("played_mbps"));
+      }
+    } finally {
+      executor.shutdown();
     }
     return playedMbps.getAverage();
   }
