@@ -9,3 +9,7 @@
 **Test.** `ServerFaultSimulationTest.outageOfAllServersAndCameras_keepsTheHistoryInTheOriginsNumbers`.
 
 **Cost.** None in the product; only the emulator changes.
+
+**The same false alarm in real time.** `emulate` on a single core reported 84 integrity violations. With round trips of seconds, the publisher corrected its clock, the origin took that for a pause and left
+number 50 unused, and every later hash was off by one. In real time, each capture now waits up to 60 s for the origin's number. Numbers may only rise, so reordered or repeated video still breaks integrity,
+and `simulate` still accepts no unused number. `SegmentNumberingTest` has all three cases.

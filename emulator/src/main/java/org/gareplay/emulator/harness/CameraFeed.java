@@ -28,6 +28,9 @@ final class CameraFeed {
   /** For how long after a chunk that can reach the origin the heads have video to send. */
   static final long ACTIVITY_TIMEOUT_US = 500_000;
 
+  /** Without {@link Driver#hasExactTime}, a capture waits this long for the origin's number. */
+  private static final long NUMBERING_TIMEOUT_US = 60_000_000;
+
   /** A segment that is being captured, and its chunks so far. */
   private record Capture(int slot, long startUs, List<CaptureChunk> chunks) {}
 
@@ -50,8 +53,11 @@ final class CameraFeed {
 
   private long activeUntilUs;
 
-  /** The captures whose numbers are provisional, because match time may have jumped before them. */
-  private @Nullable List<HistoryEvent.Captured> provisionalCaptures;
+  /** The captures whose numbers the origin may still raise, oldest first. */
+  private final List<HistoryEvent.Captured> provisionalCaptures = new ArrayList<>();
+
+  /** Captures from this time on stay provisional until one of them is published. */
+  private long matchTimeLostAtUs = Long.MAX_VALUE;
 
   CameraFeed(RunContext context, int streamIndex) throws IOException {
     this.context = context;
@@ -70,51 +76,63 @@ final class CameraFeed {
 
   /** Handles the loss of match time on all nodes. It then jumps ahead, and so do the numbers. */
   void onMatchTimeLost() {
-    if (provisionalCaptures == null && !startedSegments.isEmpty()) {
-      provisionalCaptures = new ArrayList<>();
+    if (!startedSegments.isEmpty()) {
+      matchTimeLostAtUs = Math.min(matchTimeLostAtUs, context.getNowUs() + 1);
     }
   }
 
   /** Returns the time of the first capture that the history still lacks. */
   long getProvisionalSinceUs() {
-    return provisionalCaptures == null || provisionalCaptures.isEmpty()
-        ? Long.MAX_VALUE
-        : provisionalCaptures.get(0).timeUs();
+    return provisionalCaptures.isEmpty() ? Long.MAX_VALUE : provisionalCaptures.get(0).timeUs();
   }
 
-  /** Learns the size of the jump from the first provisional capture that is published. */
+  /** Learns the origin's numbers from a provisional capture that is published. */
   void onPublished(int segment, String sha256) {
-    if (provisionalCaptures != null) {
-      provisionalCaptures.stream()
-          .filter(captured -> captured.renditions().get(0).sha256().equals(sha256))
-          .findFirst()
-          .ifPresent(captured -> confirmNumbers(Math.max(0, segment - captured.segment())));
-    }
+    provisionalCaptures.stream()
+        .filter(captured -> captured.renditions().get(0).sha256().equals(sha256))
+        .findFirst()
+        .ifPresent(
+            captured -> {
+              raiseNumbers(segment - captured.segment());
+              if (captured.timeUs() >= matchTimeLostAtUs) {
+                matchTimeLostAtUs = Long.MAX_VALUE;
+              }
+              confirmCaptures(Math.max(captured.timeUs(), getConfirmationLimitUs()));
+            });
   }
 
-  /**
-   * Adds {@code jump} to the provisional numbers and to all later ones, and records their captures.
-   */
-  void confirmNumbers(int jump) {
-    List<HistoryEvent.Captured> captures = provisionalCaptures;
-    provisionalCaptures = null;
-    if (captures == null || captures.isEmpty()) {
+  /** Adds a positive {@code jump} to the provisional numbers and to all later ones. */
+  private void raiseNumbers(int jump) {
+    if (jump <= 0) {
       return;
     }
-    int first = captures.get(0).segment();
+    int first = provisionalCaptures.get(0).segment();
     BitSet shifted = startedSegments.get(first, startedSegments.length());
     startedSegments.clear(first, startedSegments.length());
     shifted.stream().forEach(index -> startedSegments.set(first + index + jump));
     firstSlot -= jump;
-    for (HistoryEvent.Captured captured : captures) {
-      writeCapture(
-          new HistoryEvent.Captured(
-              captured.timeUs(),
-              captured.stream(),
-              captured.segment() + jump,
-              captured.durationMs(),
-              captured.keyFrame(),
-              captured.renditions()));
+    provisionalCaptures.replaceAll(
+        captured ->
+            new HistoryEvent.Captured(
+                captured.timeUs(),
+                captured.stream(),
+                captured.segment() + jump,
+                captured.durationMs(),
+                captured.keyFrame(),
+                captured.renditions()));
+    provisionalCaptures.forEach(captured -> capturedSegments.put(captured.segment(), captured));
+  }
+
+  /** Returns the time of the latest capture that needs no publication to confirm its number. */
+  private long getConfirmationLimitUs() {
+    long timeoutUs = context.driver.hasExactTime() ? 0 : NUMBERING_TIMEOUT_US;
+    return Math.min(context.getNowUs() - timeoutUs, matchTimeLostAtUs - 1);
+  }
+
+  /** Writes the provisional captures up to {@code limitUs} to the history. */
+  void confirmCaptures(long limitUs) {
+    while (!provisionalCaptures.isEmpty() && getProvisionalSinceUs() <= limitUs) {
+      context.history.accept(provisionalCaptures.remove(0));
     }
   }
 
@@ -245,16 +263,9 @@ final class CameraFeed {
             (int) ((context.getNowUs() - ended.startUs()) / 1000),
             whole.keyFrame(),
             Hashes.describeRenditions(whole));
-    if (provisionalCaptures == null) {
-      writeCapture(captured);
-    } else {
-      provisionalCaptures.add(captured);
-    }
-  }
-
-  private void writeCapture(HistoryEvent.Captured captured) {
     capturedSegments.put(captured.segment(), captured);
-    context.history.accept(captured);
+    provisionalCaptures.add(captured);
+    confirmCaptures(getConfirmationLimitUs());
   }
 
   private static CaptureChunk mergeChunks(List<CaptureChunk> chunks) {

@@ -73,6 +73,14 @@ public interface Driver {
    */
   void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs);
 
+  /**
+   * Returns false if the machine's load can delay a publisher's time requests. A later correction of
+   * its clock then looks like a pause of the camera, for which the origin leaves numbers unused.
+   */
+  default boolean hasExactTime() {
+    return true;
+  }
+
   /** Tries once to cut a clip. The harness repeats the call until the clip is published. */
   void cutClip(String name, String stream, int first, int last);
 

@@ -215,7 +215,7 @@ public final class Harness implements TransmitListener, Closeable {
     advanceTo(getEndUs());
     usageMeter.takeSample();
     headMonitor.finishRun();
-    cameras.values().forEach(camera -> camera.confirmNumbers(0));
+    cameras.values().forEach(camera -> camera.confirmCaptures(Long.MAX_VALUE));
     flushHistory(getEndUs() + 1);
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);

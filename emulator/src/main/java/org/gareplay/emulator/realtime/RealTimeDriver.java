@@ -220,6 +220,11 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
+  public boolean hasExactTime() {
+    return false;
+  }
+
+  @Override
   public void cutClip(String name, String stream, int first, int last) {
     sendToLeader(new Message.CutClip(name, stream, first, last));
   }

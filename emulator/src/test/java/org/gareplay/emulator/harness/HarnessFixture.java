@@ -1,5 +1,7 @@
 package org.gareplay.emulator.harness;
 
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.RecordBody;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,6 +102,11 @@ abstract class HarnessFixture {
             .toBytes();
     harness.onTransmit(
         phone, timeUs, new org.gareplay.emulator.channel.Frame(bytes, 0, Rate.MBPS_24, 15));
+  }
+
+  void publishRecord(double timeS, RecordBody body) {
+    harness.onPublished(
+        Scheduler.toMicroseconds(timeS), SignedRecord.signRecord(body, 1, 0, new byte[32]));
   }
 
   Report finishRun() throws IOException {

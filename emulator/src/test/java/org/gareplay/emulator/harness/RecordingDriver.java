@@ -21,6 +21,7 @@ final class RecordingDriver implements Driver {
   final Map<Integer, List<PhoneCommand>> commandsByPhone = new HashMap<>();
   final Map<Integer, Long> fsyncUsByReplica = new TreeMap<>();
   final List<LayerChunk> chunks = new ArrayList<>();
+  boolean exactTime = true;
   final Set<Integer> heads = new HashSet<>();
   final Map<Integer, Long> clockOffsetsUs = new HashMap<>();
   final Map<Integer, Integer> clustersByPhone = new HashMap<>();
@@ -119,6 +120,11 @@ final class RecordingDriver implements Driver {
   public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
     chunks.add(chunk.renditions().get(0));
     feedEndCount += endOfFeed ? 1 : 0;
+  }
+
+  @Override
+  public boolean hasExactTime() {
+    return exactTime;
   }
 
   @Override

@@ -102,11 +102,6 @@ class UsefulReplacementTest extends HarnessFixture {
             List.of(new GenerationInfo(segment, 0, true, 1000, 1, 0))));
   }
 
-  private void publishRecord(double timeS, RecordBody body) {
-    harness.onPublished(
-        Scheduler.toMicroseconds(timeS), SignedRecord.signRecord(body, 1, 0, new byte[32]));
-  }
-
   private static void assertUnreplaced(Report report) {
     assertThat(report.formatViolations()).anyMatch(line -> line.contains("never replaced"));
   }
