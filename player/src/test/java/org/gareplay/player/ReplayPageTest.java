@@ -1,14 +1,14 @@
 package org.gareplay.player;
 
-import java.util.ArrayList;
-import com.microsoft.playwright.Route;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatList;
 import static org.gareplay.player.ScriptedClient.MAIN_STREAM_ID;
 import static org.gareplay.protocol.phone.Outcome.FULL;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.LocatorAssertions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;

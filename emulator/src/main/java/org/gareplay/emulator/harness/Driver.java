@@ -74,8 +74,8 @@ public interface Driver {
   void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs);
 
   /**
-   * Returns false if the machine's load can delay a publisher's time requests. A later correction of
-   * its clock then looks like a pause of the camera, for which the origin leaves numbers unused.
+   * Returns false if the machine's load can delay a publisher's time requests. A later correction
+   * of its clock then looks like a pause of the camera, for which the origin leaves numbers unused.
    */
   default boolean hasExactTime() {
     return true;

@@ -1,7 +1,5 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.record.RecordBody;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +14,8 @@ import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.RecordBody;
+import org.gareplay.protocol.record.SignedRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -10,10 +10,8 @@ import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
-import org.gareplay.protocol.record.SignedRecord;
 import org.junit.jupiter.api.Test;
 
 /** A head counts only while its frames reach its cluster, and carry video that a phone can use. */

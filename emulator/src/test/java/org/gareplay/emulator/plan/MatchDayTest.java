@@ -1,13 +1,7 @@
 package org.gareplay.emulator.plan;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +11,10 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
@@ -60,7 +58,8 @@ class MatchDayTest {
   @Test
   void crowdOnASmallTower_playsWithinTenPercentOfItsSample() throws Exception {
     // Single seeds give 2.3 to 3.3 Mbit/s, so only a mean resolves 10 %.
-    assertThat(simulateSmallTower(10, 40)).isCloseTo(simulateSmallTower(100, 20), withinPercentage(10));
+    assertThat(simulateSmallTower(10, 40))
+        .isCloseTo(simulateSmallTower(100, 20), withinPercentage(10));
   }
 
   /** Returns the mean bitrate of the seeds 1 to {@code seedCount}. */
@@ -73,7 +72,8 @@ class MatchDayTest {
               "seed=" + seed,
               "tower.sector_mbps=10",
               "layout.0.phones=" + phoneCount);
-      runs.add(() -> Simulation.runSimulation(scenario, directory.resolve("out-" + scenario.seed()), 1));
+      runs.add(
+          () -> Simulation.runSimulation(scenario, directory.resolve("out-" + scenario.seed()), 1));
     }
     DoubleSummaryStatistics playedMbps = new DoubleSummaryStatistics();
     ExecutorService executor = Executors.newFixedThreadPool(4);

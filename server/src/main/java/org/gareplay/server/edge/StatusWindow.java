@@ -1,10 +1,10 @@
 package org.gareplay.server.edge;
 
-import java.util.List;
-import java.util.Collections;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.edge.EdgeStatus;
