@@ -201,6 +201,30 @@ class ReplayTest {
   }
 
   @Test
+  void shouldRequestSeveralMissedSegmentsWhileNeighbourRequestsTheClip() {
+    List<TestSegment> live = network.streamSegments(8);
+    List<TestSegment> upload = origin.uploadSegments(8);
+    origin.publishClip("long", upload);
+    TestPhone late = network.addMember();
+    network.runFor(5 * SECOND_US);
+    late.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
+    FrameBody.ReplayRequest clipRequest =
+        new FrameBody.ReplayRequest(
+            upload.stream()
+                .map(segment -> FrameBody.ReplayRequest.Part.ofSegment(segment.getManifest().segment()))
+                .toList());
+    late.receiveFromMember(clipRequest);
+    late.requestClip("long");
+    late.requestSegments(2, 4);
+    network.runFor(SECOND_US / 2);
+
+    assertThat(late.listBroadcasts(FrameBody.ReplayRequest.class))
+        .flatMap(FrameBody.ReplayRequest::parts)
+        .map(FrameBody.ReplayRequest.Part::segment)
+        .contains(live.get(2).getManifest().segment(), live.get(4).getManifest().segment());
+  }
+
+  @Test
   void shouldStartClipWithin30sEvenIfItWillStall() {
     List<TestSegment> segments = origin.uploadSegments(3);
     origin.publishClip("goal", segments);

@@ -59,6 +59,12 @@ final class ReplayQueue {
   private static final long MAX_YIELD_US = 2 * START_DELAY_US;
 
   /**
+   * In an overloaded queue, recovery is overdue by this many times less than an upload, whose time
+   * limit grows with each segment.
+   */
+  private static final int RECOVERY_DELAY_WEIGHT = 3;
+
+  /**
    * A generation that is due, the symbols that its requesters lack, whether a head said that it
    * holds it, and which said not.
    */
@@ -198,13 +204,14 @@ final class ReplayQueue {
     Map<SegmentId, Long> laterDeadlinesUs = new HashMap<>();
     for (SegmentId segment : segments) {
       Request request = Objects.requireNonNull(requests.get(segment));
-      boolean yielding =
-          catalogue.isRecovery(nowUs, segment) && nowUs - request.history.roundAtUs < MAX_YIELD_US;
+      boolean recovery = catalogue.isRecovery(nowUs, segment);
+      boolean yielding = recovery && nowUs - request.history.roundAtUs < MAX_YIELD_US;
       int roundCount = yielding ? request.history.roundCount : 0;
-      deadlinesUs.put(
-          segment,
+      long deadlineUs =
           laterDeadlinesUs.merge(segment.withNumber(0), request.deadlineUs, Math::min)
-              + START_DELAY_US * Math.min(MAX_YIELDED_ROUND_COUNT, roundCount));
+              + START_DELAY_US * Math.min(MAX_YIELDED_ROUND_COUNT, roundCount);
+      long overdueUs = recovery ? Math.max(0, nowUs - deadlineUs) : 0;
+      deadlinesUs.put(segment, deadlineUs - (RECOVERY_DELAY_WEIGHT - 1) * overdueUs);
     }
     segments.sort(
         Comparator.<SegmentId>comparingLong(

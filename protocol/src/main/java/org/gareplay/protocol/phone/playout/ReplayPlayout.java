@@ -28,6 +28,9 @@ public final class ReplayPlayout {
   /** The video that is fetched at once: enough to fill the channel during a request's retries. */
   static final int FETCH_WINDOW_MS = 8000;
 
+  /** Recovery has this window beside clips too, because its time limit does not grow with theirs. */
+  private static final int RECOVERY_WINDOW_MS = 3 * FETCH_WINDOW_MS / 4;
+
   /** A three-hour match in the shortest segments. */
   private static final int MAX_RANGE_LENGTH = 3 * 3_600_000 / StreamFormat.MIN_SEGMENT_MS;
 
@@ -43,9 +46,17 @@ public final class ReplayPlayout {
   private final Set<String> listedStreamNames = new HashSet<>();
 
   private final Set<SegmentId> neededSegments = new HashSet<>();
-  private final List<SegmentId> fetches = new ArrayList<>();
+  private final Set<SegmentId> fetchedSegments = new HashSet<>();
+
+  /** The segments to fetch for each clip, and then those for recovery. */
+  private final List<List<SegmentId>> fetchLists = new ArrayList<>();
+
   private Directory directory = Directory.EMPTY;
-  private int fetchedMs;
+
+  /** What the last of {@link #fetchLists} has left of its window. */
+  private int freeWindowMs;
+
+  private boolean recovering;
 
   private long polledAtUs;
   private long pollDueUs = Times.FOREVER_US;
@@ -139,39 +150,55 @@ public final class ReplayPlayout {
     }
     polledAtUs = timer.getNowUs();
     neededSegments.clear();
-    fetches.clear();
+    fetchedSegments.clear();
+    fetchLists.clear();
     long listedCount =
         clipRequests.keySet().stream()
             .filter(name -> records.getCatalogue().findClip(name) != null)
             .count();
-    List<Integer> startIndexes = new ArrayList<>();
+    int clipWindowMs = recovering ? FETCH_WINDOW_MS / 2 : FETCH_WINDOW_MS;
     clipRequests
         .entrySet()
         .removeIf(
             entry -> {
               // Each clip gets an equal part of the window, or a long one would hold up the others.
-              fetchedMs = FETCH_WINDOW_MS - (int) (FETCH_WINDOW_MS / Math.max(1, listedCount));
-              startIndexes.add(fetches.size());
+              startFetchList((int) (clipWindowMs / Math.max(1, listedCount)));
               return serveClip(entry.getKey(), entry.getValue());
             });
-    int clipFetchCount = fetches.size();
-    startIndexes.add(clipFetchCount);
-    // Recovery keeps a quarter of the window while clips are loading.
-    fetchedMs = fetches.isEmpty() ? FETCH_WINDOW_MS / 4 : 3 * FETCH_WINDOW_MS / 4;
+    boolean forClip = !fetchedSegments.isEmpty();
+    startFetchList(RECOVERY_WINDOW_MS);
     List<SegmentId> tail = new ArrayList<>();
     int backlogMs = serveMissedSegments(tail);
-    if (fetcher.isLate()) {
-      // Members and the edge serve only the front of the list, so clips and recovery alternate.
-      long period = timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS;
-      Collections.rotate(
-          fetches, -startIndexes.get(Math.floorMod((int) period + 1, startIndexes.size())));
-    }
-    fetcher.fetchSegments(new ArrayList<>(fetches), clipFetchCount > 0, tail, backlogMs);
+    recovering = backlogMs > 0;
+    fetcher.fetchSegments(interleaveFetchLists(), forClip, tail, backlogMs);
     pollDueUs =
         clipRequests.isEmpty() && segmentRequests.isEmpty()
             ? Times.FOREVER_US
             : Math.min(fetcher.getRequestDueUs(), timer.getNowUs() + POLL_INTERVAL_US);
     timer.scheduleTimer(pollDueUs);
+  }
+
+  private void startFetchList(int windowMs) {
+    fetchLists.add(new ArrayList<>());
+    freeWindowMs = windowMs;
+  }
+
+  /** Merges the lists, because only the front of the result triggers the renewal of a request. */
+  private List<SegmentId> interleaveFetchLists() {
+    if (fetcher.isLate()) {
+      // Members and the edge serve only the first segments, so the lists take turns to go first.
+      long period = timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS;
+      Collections.rotate(fetchLists, -Math.floorMod((int) period + 1, fetchLists.size()));
+    }
+    List<SegmentId> merged = new ArrayList<>();
+    for (int index = 0; merged.size() < fetchedSegments.size(); index++) {
+      for (List<SegmentId> list : fetchLists) {
+        if (index < list.size()) {
+          merged.add(list.get(index));
+        }
+      }
+    }
+    return merged;
   }
 
   /** Delivers what is ready, declares what is missing, and returns whether the request is over. */
@@ -216,11 +243,11 @@ public final class ReplayPlayout {
           request.removeNumber(number);
         } else if (records.mayBePublished(id)) {
           retainedMs += stream.format().segmentMs();
-          if (fetchedMs < FETCH_WINDOW_MS && fetcher.deferRepair(id)) {
+          if (freeWindowMs > 0 && fetcher.deferRepair(id)) {
             neededSegments.add(id);
             continue;
           }
-          if (fetchedMs >= FETCH_WINDOW_MS) {
+          if (freeWindowMs <= 0) {
             tail.add(0, id);
             if (tail.size() * stream.format().segmentMs() > FETCH_WINDOW_MS / 2) {
               tail.remove(tail.size() - 1);
@@ -255,11 +282,9 @@ public final class ReplayPlayout {
   private void needSegment(SegmentId id, StreamFormat format) {
     SegmentState segment = cache.findSegment(id);
     neededSegments.add(id);
-    if (fetchedMs < FETCH_WINDOW_MS
-        && !fetches.contains(id)
-        && (segment == null || !segment.isComplete(false))) {
-      fetches.add(id);
-      fetchedMs += format.segmentMs();
+    if (freeWindowMs > 0 && (segment == null || !segment.isComplete(false)) && fetchedSegments.add(id)) {
+      fetchLists.get(fetchLists.size() - 1).add(id);
+      freeWindowMs -= format.segmentMs();
     }
   }
 }

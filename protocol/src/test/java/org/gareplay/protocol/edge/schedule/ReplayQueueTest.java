@@ -103,6 +103,23 @@ class ReplayQueueTest {
         startUs + (delayS + 1) * SECOND_US, yielding ? List.of(later, cut) : List.of(cut, later));
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, false", "8, true"})
+  void shouldLetOverdueRecoveryOvertakeUploadThatWasRequestedEarlier(int delayS, boolean expectedFirst) {
+    catalogue.addRecord(network.origin.publishDirectory(false));
+    long startUs = 1000 * cut.getManifest().deadlineMs() + 10 * SECOND_US;
+    for (int elapsedS = 0; elapsedS < delayS; elapsedS++) {
+      requestSegment(startUs + elapsedS * SECOND_US, upload.get(0), ALL_GENERATIONS);
+      if (elapsedS > 0) {
+        requestSegment(startUs + elapsedS * SECOND_US, cut, ALL_GENERATIONS);
+      }
+    }
+
+    assertSentSegments(
+        startUs + delayS * SECOND_US,
+        expectedFirst ? List.of(cut, upload.get(0)) : List.of(upload.get(0), cut));
+  }
+
   private TestSegment storeSegment(int streamId) {
     TestSegment segment = network.origin.captureSegment(streamId, 12_000, false);
     catalogue.addRecord(segment.record());
