@@ -56,7 +56,7 @@ public final class DirectDownloads {
   /**
    * A recovery yields its slot at this lead over a waiting one. Each change idles a slot for 1 s.
    */
-  private static final long MAX_LEAD_BYTES = 2_000_000;
+  private static final long MAX_LEAD_BYTES = 1_000_000;
 
   private record Request(
       long receivedAtUs, Session session, UplinkMessage.SymbolRequest message, int symbolCount) {}

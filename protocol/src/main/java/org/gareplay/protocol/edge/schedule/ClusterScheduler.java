@@ -83,6 +83,7 @@ public final class ClusterScheduler {
   /** When a phone last asked the tower for past live video. */
   private long recoveryRequestedAtUs = Times.NEVER_US;
 
+  private long recoveryBacklogAtUs = Times.NEVER_US;
   private boolean demandChanged;
   private boolean remoteGroup;
   private long furtherDownlinkUntilUs = Times.NEVER_US;
@@ -340,7 +341,8 @@ public final class ClusterScheduler {
               current,
               catalogue.getDirectory().playoutDelayMs(),
               (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
-                  - (replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0)));
+                  - (replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0),
+ isSaturatedByRecovery(nowUs)));
       remoteSupply.supplyGeneration(nowUs, generation.entry());
     }
   }
@@ -406,6 +408,11 @@ public final class ClusterScheduler {
     return queueUs > MAX_REPLAY_QUEUE_US + current.createSchedule(0).getCycleUs();
   }
 
+  /** Returns whether recovery fills the turns. Its backlog varies with each generation's size. */
+  private boolean isSaturatedByRecovery(long nowUs) {
+    return nowUs - recoveryBacklogAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
+  }
+
   private @Nullable Share pollReplayShare(long nowUs, ClusterPart current) {
     ReplayQueue.Item item = replays.pollItem(nowUs);
     if (item == null) {
@@ -413,10 +420,12 @@ public final class ClusterScheduler {
     }
     Predicate<Head> holders = head -> !item.lackingIds().contains(head.session.phoneId);
     // A few holders have too few of the turns, and a backlog of recovery needs all of them.
+    boolean recovery = catalogue.isRecovery(nowUs, item.entry().info.segment());
     boolean backlogged =
         links.getMedian(link -> link.getBacklogUs(nowUs), 0) > RECOVERY_HORIZON_US / 2.0;
+    recoveryBacklogAtUs = recovery && backlogged ? nowUs : recoveryBacklogAtUs;
+    backlogged |= recovery && isSaturatedByRecovery(nowUs);
     long holderCount = leases.getHeads().stream().filter(holders).count();
-    boolean recovery = catalogue.isRecovery(nowUs, item.entry().info.segment());
     boolean cached =
         item.cached() && (recovery && backlogged ? 1 : 2) * holderCount >= leases.getHeads().size();
     counters.increment(cached ? "replay_generations_cached" : "replay_generations_supplied");

@@ -31,6 +31,17 @@ final class ShareCutter {
    */
   private static final double INNER_SHARE = 0.7;
 
+  /**
+   * Without optional frames, the needed ones grow by this factor, and more of them span windows. One
+   * such frame serves phones that lack different generations, which costs less than repair.
+   */
+  private static final double SPANNING_FACTOR = 1.1;
+
+  private static final double SPANNING_INNER_SHARE = 0.5;
+
+  /** Below this demand, the tower can supply every frame of live video beside a recovery. */
+  private static final double MAX_SUPPLIED_TOWER_DEMAND = 0.2;
+
   /** The tower supplies optional frames up to this many copies; heads recode the rest. */
   private static final double OPTIONAL_COPY_COUNT = 0.13;
 
@@ -89,13 +100,18 @@ final class ShareCutter {
     rounding = random.nextDouble();
   }
 
-  /** Returns the needed frames of a live generation. */
+  /**
+   * Returns the needed frames of a live generation.
+   *
+   * @param saturated whether recovery takes the turns of the optional frames
+   */
   Share cutLiveShare(
       long nowUs,
       ContentCatalogue.Entry entry,
       ClusterPart part,
       int playoutDelayMs,
-      long backlogUs) {
+      long backlogUs,
+ boolean saturated) {
     Chain chain = extendChain(entry, playoutDelayMs);
     List<ContentCatalogue.Entry> outer = new ArrayList<>(chain.entries);
     List<ContentCatalogue.Entry> inner = outer.subList(Math.max(0, outer.size() - 2), outer.size());
@@ -104,7 +120,8 @@ final class ShareCutter {
     Load load = part.zone().load();
     boolean shedding =
         load.getAllocation(entry.info.segment().streamId()).runLength() < Allocation.UNLIMITED_RUN;
-    double redundancy = load.redundancy() * (entry.info.keyLayer() ? KEY_LAYER_FACTOR : 1);
+    boolean spanning = saturated && load.towerDemand() < MAX_SUPPLIED_TOWER_DEMAND;
+    double redundancy = load.redundancy() * (entry.info.keyLayer() ? KEY_LAYER_FACTOR : 1) * (spanning ? SPANNING_FACTOR : 1);
     // Behind a long queue, the tower tops up more phones so that all others catch up.
     redundancy =
         Math.max(
@@ -122,7 +139,7 @@ final class ShareCutter {
                 (redundancy * (symbolCount + marginCount) - symbolCount) * part.getSlotShare());
     // A tower that limits the video supplies only what the heads need to decode.
     double supplyCount =
-        load.supplyFactor()
+        (spanning ? Math.max(redundancy + 1, load.supplyFactor()) : load.supplyFactor())
             * symbolCount
             * (load.supplyRatio() < load.redundancy()
                 ? part.zone().getSupplyShare(part.block())
@@ -131,7 +148,7 @@ final class ShareCutter {
     boolean recoded = frameCount > Math.ceil(supplyCount);
     while (symbols.size() < Math.min(frameCount, supplyCount)) {
       boolean narrow =
-          entry.info.keyLayer() || symbols.size() + random.nextDouble() < INNER_SHARE * frameCount;
+          entry.info.keyLayer() || symbols.size() + random.nextDouble() < (spanning ? SPANNING_INNER_SHARE : INNER_SHARE) * frameCount;
       symbols.add(codeSymbol(recoded ? Collections.singletonList(entry) : narrow ? inner : outer));
     }
     // Loss averages out less in few frames, so a generation earns as if it were a little longer.
