@@ -125,9 +125,9 @@ public final class RadioSurvey {
     }
     // A receiver that has just failed is not covered either, but it hears no neighbour.
     boolean receiving =
-        placement == Placement.REMOTE || timer.getNowUs() - heardAtUs < BLOCK_EPOCH_US / 4;
-    boolean remote =
-        !covered && !onlyHead && receiving && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+        timer.getNowUs() - heardAtUs < BLOCK_EPOCH_US / 4 && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+    // A group that its supplier serves well sends no requests, and must not lose the supplier.
+    boolean remote = !covered && !onlyHead && (receiving || placement == Placement.REMOTE);
     // A count, not a mean: forged weak frames must not outweigh the real heads.
     lossDbByBlock.values().removeIf(lossDb -> lossDb.count < MIN_BLOCK_SAMPLE_COUNT);
     // Without signal strengths, only the silence of its own heads shows that a phone has walked.
