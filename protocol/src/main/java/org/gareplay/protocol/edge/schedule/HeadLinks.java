@@ -24,6 +24,7 @@ final class HeadLinks {
   private UplinkMessage.@Nullable HearingReport hearing;
 
   private boolean everHeard;
+  private double typicalKbps = Double.POSITIVE_INFINITY;
 
   HeadLinks(List<Head> heads) {
     this.heads = heads;
@@ -65,22 +66,22 @@ final class HeadLinks {
     return senders;
   }
 
-  /** Returns the median of the measured downlink rates, which stands for an unmeasured one. */
+  /** Returns the median of the measured downlink rates, which stands for an unmeasured one. It outlasts the measured heads, because a low rendition has no burst that measures their successors. */
   double getTypicalKbps() {
     List<HeadLink> measured = new ArrayList<>(links);
     measured.removeIf(link -> link.getReport().downlinkKbps() <= 0);
-    return Quantiles.getMedian(
-        measured, link -> link.getReport().downlinkKbps(), Double.POSITIVE_INFINITY);
+    typicalKbps = Quantiles.getMedian(measured, link -> link.getReport().downlinkKbps(), typicalKbps);
+    return typicalKbps;
   }
 
   /** Returns the bitrate that the supplied heads can download together. */
   double getDownlinkKbps() {
     List<HeadLink> current = listLinks();
-    double typicalKbps = getTypicalKbps();
+    double fallbackKbps = getTypicalKbps();
     return DOWNLINK_LOAD_SHARE
         * current.stream()
             .filter(link -> link.head.supplied)
-            .mapToDouble(link -> link.getKbps(typicalKbps))
+            .mapToDouble(link -> link.getKbps(fallbackKbps))
             .sum();
   }
 
