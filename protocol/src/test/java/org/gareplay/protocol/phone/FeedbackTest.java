@@ -170,6 +170,25 @@ class FeedbackTest {
         .endsWith(FrameBody.Feedback.ANY_MEMBER);
   }
 
+  @Test
+  void shouldAskForRenditionThatMemberOffersWhileHoldingNone() {
+    network.origin.format = new StreamFormat(2000, 2000, List.of(4000, 2000));
+    network.origin.publishDirectory(false);
+    network.runFor(SEGMENT_US);
+    segment = network.origin.captureSegment(LIVE_ID, 80_000, false);
+    phone.receiveFromMember(new FrameBody.RecordCopy(segment.record()));
+    phone.receiveFromMember(new FrameBody.Offer(List.of(segment.getGeneration(0).id())));
+    phone.receiveFromMember(
+        new FrameBody.RecordCopy(network.origin.getRendition(segment, 1).record()));
+    phone.clearTraffic();
+    network.runFor(SECOND_US / 2);
+
+    assertThat(listFeedback())
+        .flatMap(FrameBody.Feedback::deficits)
+        .map(Deficit::generationId)
+        .contains(segment.getGeneration(0).id());
+  }
+
   private void startIdleHead() {
     network.repeatTask(
         20_000, () -> network.phones.forEach(member -> member.receiveFromHead(IDLE_BEACON)));

@@ -211,7 +211,9 @@ class ReplayTest {
     FrameBody.ReplayRequest clipRequest =
         new FrameBody.ReplayRequest(
             upload.stream()
-                .map(segment -> FrameBody.ReplayRequest.Part.ofSegment(segment.getManifest().segment()))
+                .map(
+                    segment ->
+                        FrameBody.ReplayRequest.Part.ofSegment(segment.getManifest().segment()))
                 .toList());
     late.receiveFromMember(clipRequest);
     late.requestClip("long");

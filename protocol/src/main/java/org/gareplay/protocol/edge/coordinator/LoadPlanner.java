@@ -58,8 +58,14 @@ final class LoadPlanner {
   /** In a sparse zone, the median phone hears little more than its own block's heads. */
   private static final double MAX_SPARSE_SHARE = 1.0 / 3;
 
+  /** Needed frames up to this share leave room for requests, members and optional frames. */
+  private static final double MAX_SPARSE_NEEDED_SHARE = 0.5;
+
   /** The share at which phones may ask members although they hear heads. */
   private static final int MIN_SPARSE_CONTENTION_PERCENT = 30;
+
+  /** Optional frames span windows, and so serve the phones whose requests nobody hears. */
+  private static final double MIN_OPTIONAL_MARGIN = 0.6;
 
   /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
   private static final double SPARE_TOWER_SHARE = 0.5;
@@ -101,9 +107,8 @@ final class LoadPlanner {
     double kbps = Math.max(1, live.kbps());
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
     // Phones that miss in sparse blocks hear no head, so they need members and not more frames.
-    boolean sparse =
-        delivery.medianShare() < MAX_SPARSE_SHARE
-            && getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
+    boolean smallBlocks = getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
+    boolean sparse = smallBlocks && delivery.medianShare() < MAX_SPARSE_SHARE;
     // While layers are shed, more redundancy would only delay the key layers. It also takes the
     // airtime that the rendition has left to saved video.
     double minMargin = Math.max(MIN_PROTECTED_MARGIN, replayShare / MAX_REPLAY_SHARE);
@@ -124,13 +129,18 @@ final class LoadPlanner {
     int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
     boolean toppedUp = previous.hasSpatialReuse() && margin >= MIN_TOPPED_UP_MARGIN;
     contentionPercent = Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
-    if (sparse && previous.controller().margin() < MIN_TOPPED_UP_MARGIN) {
+    boolean roomy = neededShare < MAX_SPARSE_NEEDED_SHARE;
+    if ((sparse || (smallBlocks && roomy))
+        && previous.controller().margin() < MIN_TOPPED_UP_MARGIN) {
       contentionPercent = Math.max(MIN_SPARSE_CONTENTION_PERCENT, contentionPercent);
     }
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     // Replays displace the optional frames, so only the tower's symbols can span windows.
-    boolean windowsSupplied =
-        replayShare >= MIN_SATURATING_SHARE && topKbps < SPARE_TOWER_SHARE * towerKbps;
+    boolean saturated = replayShare >= MIN_SATURATING_SHARE;
+    boolean windowsSupplied = saturated && topKbps < SPARE_TOWER_SHARE * towerKbps;
+    // On slower downlinks, further copies of live video would displace saved video.
+    double maxSupplyKbps =
+        saturated && !windowsSupplied ? 0 : Math.min(topKbps, SPARE_TOWER_SHARE * towerKbps);
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
     double replayKbps =
         (Math.min(airtimeKbps / redundancy, towerKbps) - kbps)
@@ -145,13 +155,10 @@ final class LoadPlanner {
             ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
             : redundancy,
         // Misses on a roomy channel suggest heads that hear too little of each other to recode.
-        Math.max(
-            1,
-            Math.min(
-                1 / previous.controller().margin(),
-                Math.min(topKbps, SPARE_TOWER_SHARE * towerKbps) / kbps)),
-        // After misses, the idle turns are of more use to repair and member relays.
-        (1 - contentionPercent / 200.0) * previous.controller().margin(),
+        Math.max(1, Math.min(1 / previous.controller().margin(), maxSupplyKbps / kbps)),
+        // After misses, some of the idle turns are of more use to repair and member relays.
+        (1 - contentionPercent / 200.0)
+            * Math.max(roomy || sparse ? MIN_OPTIONAL_MARGIN : 0, previous.controller().margin()),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
   }
 

@@ -342,7 +342,7 @@ public final class ClusterScheduler {
               catalogue.getDirectory().playoutDelayMs(),
               (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
                   - (replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0),
- isSaturatedByRecovery(nowUs)));
+              isSaturatedByRecovery(nowUs)));
       remoteSupply.supplyGeneration(nowUs, generation.entry());
     }
   }

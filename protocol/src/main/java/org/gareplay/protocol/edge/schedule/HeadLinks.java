@@ -66,11 +66,16 @@ final class HeadLinks {
     return senders;
   }
 
-  /** Returns the median of the measured downlink rates, which stands for an unmeasured one. It outlasts the measured heads, because a low rendition has no burst that measures their successors. */
+  /**
+   * Returns the median of the measured downlink rates, which stands for an unmeasured one. It
+   * outlasts the measured heads, because a low rendition has no burst that measures their
+   * successors.
+   */
   double getTypicalKbps() {
     List<HeadLink> measured = new ArrayList<>(links);
     measured.removeIf(link -> link.getReport().downlinkKbps() <= 0);
-    typicalKbps = Quantiles.getMedian(measured, link -> link.getReport().downlinkKbps(), typicalKbps);
+    typicalKbps =
+        Quantiles.getMedian(measured, link -> link.getReport().downlinkKbps(), typicalKbps);
     return typicalKbps;
   }
 

@@ -32,8 +32,8 @@ final class ShareCutter {
   private static final double INNER_SHARE = 0.7;
 
   /**
-   * Without optional frames, the needed ones grow by this factor, and more of them span windows. One
-   * such frame serves phones that lack different generations, which costs less than repair.
+   * Without optional frames, the needed ones grow by this factor, and more of them span windows.
+   * One such frame serves phones that lack different generations, which costs less than repair.
    */
   private static final double SPANNING_FACTOR = 1.1;
 
@@ -111,7 +111,7 @@ final class ShareCutter {
       ClusterPart part,
       int playoutDelayMs,
       long backlogUs,
- boolean saturated) {
+      boolean saturated) {
     Chain chain = extendChain(entry, playoutDelayMs);
     List<ContentCatalogue.Entry> outer = new ArrayList<>(chain.entries);
     List<ContentCatalogue.Entry> inner = outer.subList(Math.max(0, outer.size() - 2), outer.size());
@@ -121,7 +121,10 @@ final class ShareCutter {
     boolean shedding =
         load.getAllocation(entry.info.segment().streamId()).runLength() < Allocation.UNLIMITED_RUN;
     boolean spanning = saturated && load.towerDemand() < MAX_SUPPLIED_TOWER_DEMAND;
-    double redundancy = load.redundancy() * (entry.info.keyLayer() ? KEY_LAYER_FACTOR : 1) * (spanning ? SPANNING_FACTOR : 1);
+    double redundancy =
+        load.redundancy()
+            * (entry.info.keyLayer() ? KEY_LAYER_FACTOR : 1)
+            * (spanning ? SPANNING_FACTOR : 1);
     // Behind a long queue, the tower tops up more phones so that all others catch up.
     redundancy =
         Math.max(
@@ -148,7 +151,9 @@ final class ShareCutter {
     boolean recoded = frameCount > Math.ceil(supplyCount);
     while (symbols.size() < Math.min(frameCount, supplyCount)) {
       boolean narrow =
-          entry.info.keyLayer() || symbols.size() + random.nextDouble() < (spanning ? SPANNING_INNER_SHARE : INNER_SHARE) * frameCount;
+          entry.info.keyLayer()
+              || symbols.size() + random.nextDouble()
+                  < (spanning ? SPANNING_INNER_SHARE : INNER_SHARE) * frameCount;
       symbols.add(codeSymbol(recoded ? Collections.singletonList(entry) : narrow ? inner : outer));
     }
     // Loss averages out less in few frames, so a generation earns as if it were a little longer.

@@ -98,7 +98,13 @@ public final class DirectRequests {
                   Math.min(lastStepUs, generation.activatedAtUs + ladder.getMaxWaitUs()));
       // If a top-up has not completed it, its windows reach back to video that this phone never
       // had.
-      int deficit = generation.need.answered ? generation.getOwnDeficit() : generation.getDeficit();
+      // Slots are scarcer than a few bytes, so a short top-up does not rely on windows at all.
+      int windowBytes =
+          (generation.getOwnDeficit() - generation.getDeficit()) * generation.symbolBytes;
+      int deficit =
+          generation.need.answered || getTransferUs(windowBytes) < ladder.getMaxWaitUs() / 5
+              ? generation.getOwnDeficit()
+              : generation.getDeficit();
       // The key layer plays alone; a dependent generation is of use only with all the others.
       int byteCount = generation.info.keyLayer() ? getMissingBytes(generation) : missingBytes;
       if (!generation.complete && pollRequest(generation, startUs, deadlineUs, byteCount)) {

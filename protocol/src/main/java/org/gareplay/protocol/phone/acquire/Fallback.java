@@ -50,14 +50,18 @@ final class Fallback {
   /** Decides anew for the group that begins with {@code segment}, until that is played. */
   void reviewGroup(SegmentState segment, StreamFormat format, long deadlineUs) {
     SegmentId lowest = segment.id.withRendition(format.getRenditionCount() - 1);
-    double cost = isCautious() ? MAX_CAUTIOUS_COST : MAX_TOP_UP_COST;
+    // Caution spares the group's later segments their top-ups; without any, the bytes decide.
+    double cautiousCost = format.getSegmentsPerGop() > 1 ? MAX_CAUTIOUS_COST : 1;
+    double cost = isCautious() ? cautiousCost : MAX_TOP_UP_COST;
     List<Integer> kbps = format.renditionKbps();
     boolean expensive =
         !segment.isMostlyHeld()
             || (double) segment.getDeficit() * kbps.get(segment.id.rendition())
                 > cost * segment.getSymbolCount() * kbps.get(lowest.rendition());
+    // The lowest rendition makes the whole group depend on downloader slots, so members get a step.
     if (expensive
-        && (!heads.isAudible() || timer.pollDeadline(ladder.getFallbackStepUs(deadlineUs)))) {
+        && (!(heads.isAudible() || heads.isRelayed())
+            || timer.pollDeadline(ladder.getFallbackStepUs(deadlineUs)))) {
       first = lowest;
     } else if (lowest.equals(first) && !lowest.equals(segment.id)) {
       first = null;

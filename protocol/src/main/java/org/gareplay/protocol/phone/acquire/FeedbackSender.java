@@ -234,6 +234,13 @@ public final class FeedbackSender {
       // Repair would displace saved video, and the next windows make most of it unnecessary.
       silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + 3 * ladder.getMaxWaitUs() / 2);
     }
+    long deadlineUs = generation.segment.getLiveUntilUs();
+    if (ladder.isChannelRoomy()
+        && nowUs < deadlineUs
+        && generation.activatedAtUs > ladder.getPublishedAtUs(deadlineUs) + ladder.getMaxWaitUs()) {
+      // The waits count from the record's arrival. After a late one, they would leave no retry.
+      silentAtUs = generation.progressAtUs + gapUs;
+    }
     if (silentAtUs > nowUs) {
       return silentAtUs;
     }

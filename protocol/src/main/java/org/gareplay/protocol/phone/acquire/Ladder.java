@@ -20,6 +20,9 @@ public final class Ladder {
   /** One stall may be a lost request; after this many, the phones asked cannot help. */
   public static final int ESCALATION_STALL_COUNT = 2;
 
+  /** Answers get more frames and a slower rate with each stall, up to this many. */
+  public static final int MAX_ESCALATED_STALL_COUNT = 4;
+
   /** Requests to the edge are spread over this share of the playout delay, to share its slots. */
   private static final double STAGGER_SHARE = 0.3;
 
@@ -27,7 +30,10 @@ public final class Ladder {
   private static final double LOG_MAX_WEIGHT = 11;
 
   /** Members send outside the turns, which takes about this much spare airtime to do no harm. */
-  private static final double MIN_MEMBER_SHARE = 0.3;
+  public static final double MIN_MEMBER_SHARE = 0.3;
+
+  /** Three times the longest send jitter, so that one retry still suppresses the others. */
+  private static final long MAX_RETRY_BACKOFF_US = 30_000;
 
   private final LocalTimer timer;
 
@@ -88,7 +94,8 @@ public final class Ladder {
   long getRetryAtUs(Need need) {
     long timeoutUs =
         locality.getRepairTimeoutUs()
-            << Math.min(Byte.SIZE, need.stallCount / ESCALATION_STALL_COUNT);
+            << Math.min(
+                Byte.SIZE, need.stallCount / ((isChannelRoomy() ? 2 : 1) * ESCALATION_STALL_COUNT));
     return need.requestedAtUs
         + Math.min(timeoutUs, Math.max(getMaxWaitUs(), locality.getRepairTimeoutUs()));
   }
@@ -104,7 +111,13 @@ public final class Ladder {
       return startUs;
     }
     if (need.radioDueUs == Times.FOREVER_US) {
-      need.radioDueUs = timer.getNowUs() + drawBackoffUs(weight);
+      long backoffUs = drawBackoffUs(weight);
+      // Few phones contend for a retry, and a weak transmitter needs many before its deadline.
+      if (need.requestedAtUs != Times.NEVER_US && need.requestedDeficit > 0 && isChannelRoomy()) {
+        backoffUs =
+            Math.min(backoffUs, backoffUs * MAX_RETRY_BACKOFF_US / locality.getSymbolGapUs());
+      }
+      need.radioDueUs = timer.getNowUs() + backoffUs;
     }
     return need.radioDueUs;
   }
@@ -145,7 +158,7 @@ public final class Ladder {
   }
 
   /** The granted share counts only live video, and heads may fill all of it with replays. */
-  private boolean isChannelRoomy() {
+  public boolean isChannelRoomy() {
     return budget.getSpareShare() >= MIN_MEMBER_SHARE
         && !heads.isSaturatedByReplays(getMaxWaitUs());
   }

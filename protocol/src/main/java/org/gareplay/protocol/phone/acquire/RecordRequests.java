@@ -153,9 +153,7 @@ public final class RecordRequests {
           ladder.getBudget().isClosed()
               ? request.readyAtUs
               : ladder.getTowerStepUs(
-                  request.deadlineUs,
-                  request.need.stallCount > 0 ? 2 * ladder.getMaxWaitUs() : 0,
-                  request.need.stallCount > 0);
+                  request.deadlineUs, 2 * ladder.getMaxWaitUs(), request.need.stallCount > 0);
       case TOWER_FIRST, TOWER_ONLY, FORWARDED -> Times.NEVER_US;
     };
   }

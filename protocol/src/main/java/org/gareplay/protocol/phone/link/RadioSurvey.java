@@ -125,7 +125,8 @@ public final class RadioSurvey {
     }
     // A receiver that has just failed is not covered either, but it hears no neighbour.
     boolean receiving =
-        timer.getNowUs() - heardAtUs < BLOCK_EPOCH_US / 4 && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+        timer.getNowUs() - heardAtUs < BLOCK_EPOCH_US / 4
+            && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
     // A group that its supplier serves well sends no requests, and must not lose the supplier.
     boolean remote = !covered && !onlyHead && (receiving || placement == Placement.REMOTE);
     // A count, not a mean: forged weak frames must not outweigh the real heads.

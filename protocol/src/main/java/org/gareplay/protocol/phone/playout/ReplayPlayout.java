@@ -28,7 +28,9 @@ public final class ReplayPlayout {
   /** The video that is fetched at once: enough to fill the channel during a request's retries. */
   static final int FETCH_WINDOW_MS = 8000;
 
-  /** Recovery has this window beside clips too, because its time limit does not grow with theirs. */
+  /**
+   * Recovery has this window beside clips too, because its time limit does not grow with theirs.
+   */
   private static final int RECOVERY_WINDOW_MS = 3 * FETCH_WINDOW_MS / 4;
 
   /** A three-hour match in the shortest segments. */
@@ -282,7 +284,9 @@ public final class ReplayPlayout {
   private void needSegment(SegmentId id, StreamFormat format) {
     SegmentState segment = cache.findSegment(id);
     neededSegments.add(id);
-    if (freeWindowMs > 0 && (segment == null || !segment.isComplete(false)) && fetchedSegments.add(id)) {
+    if (freeWindowMs > 0
+        && (segment == null || !segment.isComplete(false))
+        && fetchedSegments.add(id)) {
       fetchLists.get(fetchLists.size() - 1).add(id);
       freeWindowMs -= format.segmentMs();
     }

@@ -16,6 +16,7 @@ import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 
@@ -62,10 +63,7 @@ public final class HeadRepair {
     relay.onRecordRequests(feedback.records());
 
     timer.scheduleTimer(timer.getNowUs());
-    // Few of a head's frames reach a phone that asks members, so it steps in only when they fail.
-    if (feedback.relayId() >= 0
-        || (feedback.relayId() == FrameBody.Feedback.ANY_MEMBER
-            && feedback.stallCount() < 2 * Ladder.ESCALATION_STALL_COUNT)) {
+    if (feedback.stallCount() < getMinStallCount(feedback.relayId(), assignment.schedule())) {
       return;
     }
 
@@ -77,13 +75,27 @@ public final class HeadRepair {
       }
       // A partial holder helps if it holds more than the requester, or symbols that only it has.
       if (generation.striped || generation.getDeficit() < deficit.symbolCount()) {
-        relay.getSymbols().addRepair(generation, deficit.symbolCount());
+        relay.getSymbols().addRepair(generation, deficit.symbolCount(), feedback.stallCount());
       }
       if (!generation.complete && !relay.getSymbols().hasQuota(generation)) {
         escalateRequest(
             generation, feedback.stallCount(), assignment.headIds().indexOf(sender.getPhoneId()));
       }
     }
+  }
+
+  /**
+   * Returns the stall count from which a head answers a request for {@code relayId}. Few of its
+   * frames reach a phone that asks members, so it steps in when they fail, and sooner on a roomy
+   * channel.
+   */
+  private static int getMinStallCount(int relayId, ClusterSchedule schedule) {
+    boolean roomy = schedule.spare().contentionPercent() / 100.0 >= Ladder.MIN_MEMBER_SHARE;
+    return switch (relayId) {
+      case FrameBody.Feedback.HEADS_ONLY -> 0;
+      case FrameBody.Feedback.ANY_MEMBER -> roomy ? 1 : 2 * Ladder.ESCALATION_STALL_COUNT;
+      default -> roomy ? Ladder.ESCALATION_STALL_COUNT : Integer.MAX_VALUE;
+    };
   }
 
   private void escalateRequest(GenerationState generation, int stallCount, int headIndex) {

@@ -40,6 +40,9 @@ public final class MemberRelay {
 
   private static final int OFFER_CHANCE_GROWTH = 3;
 
+  /** A small block has few holders, and on a roomy channel a surplus offer does no harm. */
+  private static final double ROOMY_OFFER_CHANCE = 0.5;
+
   /** Members send in bursts of about one head's turn, and take four silent turns as idle air. */
   private static final long BURST_US = 1500;
 
@@ -60,6 +63,9 @@ public final class MemberRelay {
 
   /** Covers fading until delivery has been measured. */
   private static final double MARGIN_DB = 5;
+
+  /** Each stall of a request lowers the rate by about one step. */
+  private static final double STALL_STEP_DB = 3;
 
   /** A deficit that this member was asked for, and the frames that members had sent before. */
   private record Probe(GenerationState generation, int deficit, int frameCount) {}
@@ -95,6 +101,9 @@ public final class MemberRelay {
 
   /** Learned from the delivery; corrects a biased signal strength, and replaces a missing one. */
   private double correctionDb = -MARGIN_DB;
+
+  /** That of the latest request. Short generations do not measure the delivery. */
+  private int stallCount;
 
   private @Nullable Probe probe;
 
@@ -196,7 +205,8 @@ public final class MemberRelay {
           && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
               || (!othersRelaying && !symbols.hasWork()))) {
         measureDelivery(generation, deficit.symbolCount());
-        symbols.addRepair(generation, deficit.symbolCount());
+        symbols.addRepair(generation, deficit.symbolCount(), feedback.stallCount());
+        stallCount = Math.min(Ladder.MAX_ESCALATED_STALL_COUNT, feedback.stallCount());
       }
     }
     recordsDueUs = timer.getNowUs();
@@ -220,7 +230,8 @@ public final class MemberRelay {
     }
     offerChance =
         Math.max(
-            OFFER_CHANCE / sender.getLocalBlockCount(),
+            (ladder.isChannelRoomy() ? ROOMY_OFFER_CHANCE : OFFER_CHANCE)
+                / sender.getLocalBlockCount(),
             timer.getNowUs() - offerRequestedAtUs > SERVICE_TIMEOUT_US
                 ? 0
                 : OFFER_CHANCE_GROWTH * offerChance);
@@ -323,7 +334,8 @@ public final class MemberRelay {
     Rate rate = sender.getControlRate();
     for (Rate candidate : Rate.values()) {
       if (candidate.compareTo(rate) > 0
-          && candidate.getRequiredSnrDb() <= requesterSnrDb + correctionDb) {
+          && candidate.getRequiredSnrDb()
+              <= requesterSnrDb + correctionDb - STALL_STEP_DB * stallCount) {
         rate = sender.getProfile().limitRate(candidate);
       }
     }

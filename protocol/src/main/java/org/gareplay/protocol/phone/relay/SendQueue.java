@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.acquire.Ladder;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
@@ -120,10 +121,15 @@ final class SendQueue {
     entry.towerSymbols.addAll(stripe.symbols());
   }
 
-  /** Schedules repair; frames that other relays send for the generation count towards it. */
-  void addRepair(GenerationState generation, int deficit) {
+  /**
+   * Schedules repair; frames that other relays send for the generation count towards it. Each stall
+   * of the request adds frames, because a short answer is easily lost whole.
+   */
+  void addRepair(GenerationState generation, int deficit, int stallCount) {
     SendEntry entry = getOrAddEntry(generation, SendEntry.Priority.REQUESTED);
-    int frameCount = (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount)) + 2;
+    int frameCount =
+        (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount))
+            + 2 * (1 + Math.min(Ladder.MAX_ESCALATED_STALL_COUNT, stallCount));
     entry.targetFrameCount =
         Math.max(
             isRepairing(entry) ? entry.targetFrameCount : 0, countFrames(generation) + frameCount);
@@ -140,7 +146,7 @@ final class SendQueue {
     return (asHead || entry.generation.complete)
         && countFrames(entry.generation) < entry.targetFrameCount
         && timer.getNowUs() < entry.repairExpiresAtUs
-        && entry.repairCount < 4 * (entry.generation.symbolCount + 4);
+        && entry.repairCount < 4 * (entry.generation.symbolCount + 8);
   }
 
   /** Returns whether needed frames of {@code generation} are still waiting here. */

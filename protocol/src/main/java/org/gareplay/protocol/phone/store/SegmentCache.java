@@ -116,12 +116,15 @@ public final class SegmentCache {
   /**
    * Returns the best rendition that is mostly held, or else the one with the largest share. That of
    * the own block's heads precedes a neighbouring zone's, whose next segments nobody would repair.
+   * If nothing is held, one that a member offers precedes a lower one.
    */
   public @Nullable SegmentState findBestRendition(SegmentId id) {
     SegmentState best = null;
     for (SegmentState segment : listRenditions(id)) {
       if (best == null
-          || (!best.isMostlyHeld() && segment.getHeldShare() >= best.getHeldShare())
+          || (!best.isMostlyHeld()
+              && segment.getHeldShare() >= best.getHeldShare()
+              && (segment.getHeldShare() > 0 || !best.isOffered()))
           || (segment.local && !best.local && 2 * segment.getHeldShare() >= best.getHeldShare())) {
         best = segment;
       }

@@ -47,6 +47,11 @@ public final class SegmentState {
     return manifestRecord != null;
   }
 
+  /** Returns whether a member is known to hold any of its generations. */
+  boolean isOffered() {
+    return generations.stream().anyMatch(generation -> generation.relay.getRelayId() >= 0);
+  }
+
   /** Returns the share of the known generations' symbols that is held. */
   public double getHeldShare() {
     return 1 - (double) getDeficit() / Math.max(1, getSymbolCount());

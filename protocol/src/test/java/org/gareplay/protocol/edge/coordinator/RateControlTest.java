@@ -123,6 +123,7 @@ class RateControlTest {
 
     Load load = venue.getSchedule().getZone(0).load();
     assertThat(load.redundancy()).isLessThan(12);
+    assertThat(load.optionalShare()).isGreaterThan(0.4);
     assertThat(load.spare().contentionPercent()).isGreaterThanOrEqualTo(30);
   }
 

@@ -105,7 +105,8 @@ class ReplayQueueTest {
 
   @ParameterizedTest
   @CsvSource({"4, false", "8, true"})
-  void shouldLetOverdueRecoveryOvertakeUploadThatWasRequestedEarlier(int delayS, boolean expectedFirst) {
+  void shouldLetOverdueRecoveryOvertakeUploadThatWasRequestedEarlier(
+      int delayS, boolean expectedFirst) {
     catalogue.addRecord(network.origin.publishDirectory(false));
     long startUs = 1000 * cut.getManifest().deadlineMs() + 10 * SECOND_US;
     for (int elapsedS = 0; elapsedS < delayS; elapsedS++) {

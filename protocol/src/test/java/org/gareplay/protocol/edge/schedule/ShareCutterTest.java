@@ -78,7 +78,8 @@ class ShareCutterTest {
                 catalogue.addGeneration(0, info, segment.record(), segment.contents().get(1)),
                 new ClusterPart(zone, zone.blocks().get(0), venue.radio),
                 PLAYOUT_DELAY_MS,
-                0, false);
+                0,
+                false);
     return (double) share.symbols().size() / info.getSymbolCount();
   }
 
@@ -99,7 +100,8 @@ class ShareCutterTest {
               0, segment.getGeneration(index), segment.record(), segment.contents().get(index)),
           part,
           PLAYOUT_DELAY_MS,
-          0, false);
+          0,
+          false);
     }
     SegmentId id = segment.getGeneration(0).segment();
     SegmentId next = id.withNumber(id.number() + 1);
@@ -247,7 +249,8 @@ class ShareCutterTest {
         ContentCatalogue.Entry entry =
             catalogue.addGeneration(
                 network.getNowUs(), info, segment.record(), segment.contents().get(index));
-        Share share = cutter.cutLiveShare(network.getNowUs(), entry, part, PLAYOUT_DELAY_MS, 0, false);
+        Share share =
+            cutter.cutLiveShare(network.getNowUs(), entry, part, PLAYOUT_DELAY_MS, 0, false);
         if (info.keyLayer() == keyLayer) {
           share.symbols().forEach(symbol -> spans.add(getSpan(symbol.get())));
         }
