@@ -102,13 +102,26 @@ class ServerFaultSimulationTest extends SimulationFixture {
         .allMatch(published -> published.timeUs() < 8_500_000);
   }
 
+  /** Shows that only the disk's age stops the origin in the test above. */
+  @Test
+  void currentDiskOfTheOnlyReplica_isAcceptedDespiteARestartedCamerasReceipt() throws IOException {
+    runWithDisk("", "'duration_s':1,");
+
+    assertThat(readEvents(HistoryEvent.Published.class))
+        .anyMatch(published -> published.timeUs() > 9_500_000);
+  }
+
   private void runWithOldDisk(String cameraCrashFields) throws IOException {
+    runWithDisk("'disk_age_s':5,", cameraCrashFields);
+  }
+
+  private void runWithDisk(String diskFields, String cameraCrashFields) throws IOException {
     Scenario scenario =
         createSmallScenario(
             "origin.replicas=1",
             "layout.0.phones=3",
-            "events=[{'at_s':8.5,'duration_s':1,'action':'crash','disk_age_s':5,'target':{'role':'origin'}},{'at_s':0,'duration_s':12,'action':'crash','recover':true},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'edge'}},{'at_s':8.5,%s'action':'crash','target':{'role':'camera'}}]"
-                .formatted(cameraCrashFields));
+            "events=[{'at_s':8.5,'duration_s':1,'action':'crash',%s'target':{'role':'origin'}},{'at_s':0,'duration_s':12,'action':'crash','recover':true},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'edge'}},{'at_s':8.5,%s'action':'crash','target':{'role':'camera'}}]"
+                .formatted(diskFields, cameraCrashFields));
     Simulation.runSimulation(scenario, outputDirectory, 1);
   }
 

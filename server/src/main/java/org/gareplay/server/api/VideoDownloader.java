@@ -17,8 +17,14 @@ public final class VideoDownloader {
 
   private final OriginApiClient client;
   private final int rendition;
+  private final int pageSize;
 
   public VideoDownloader(OriginApiClient client, int rendition) {
+    this(client, rendition, PAGE_SIZE);
+  }
+
+  VideoDownloader(OriginApiClient client, int rendition, int pageSize) {
+    this.pageSize = pageSize;
     this.client = client;
     this.rendition = rendition;
   }
@@ -47,8 +53,8 @@ public final class VideoDownloader {
   }
 
   /**
-   * Writes all segments that are saved when the download reaches the stream's end. A {@code
-   * requestedId} of 0 selects the stream that has {@code name} at the start.
+   * Lists the saved segments first, so that a slow download of a live stream ends, and writes them.
+   * A {@code requestedId} of 0 selects the stream that has {@code name} at the start.
    *
    * @return the numbers of the omitted segments: those without a file, and those that depend on one
    */
@@ -56,30 +62,31 @@ public final class VideoDownloader {
       throws IOException {
     int streamId = requestedId;
     String path = "streams/" + Names.checkStreamName(name) + "/segments";
-    Mp4Writer writer = new Mp4Writer(output);
-    List<Integer> omittedNumbers = new ArrayList<>();
-    int writtenCount = 0;
-    boolean previousWritten = true;
+    List<Integer> numbers = new ArrayList<>();
     int nextNumber = 0;
     JsonNode page;
     do {
       // The list is that of the top rendition, so a segment that lacks this one is an error.
-      String query = "?limit=" + PAGE_SIZE + "&first=" + nextNumber;
+      String query = "?limit=" + pageSize + "&first=" + nextNumber;
       JsonNode response = client.sendRequest("GET", path + query + "&stream_id=" + streamId, null);
       streamId = response.path("stream_id").asInt();
       page = response.path("segments");
       for (JsonNode segment : page) {
         int number = segment.path("segment").asInt();
-        previousWritten = copySegment(path + "/" + number, streamId, writer, previousWritten);
-        if (previousWritten) {
-          writtenCount++;
-        } else {
-          omittedNumbers.add(number);
-        }
+        numbers.add(number);
         nextNumber = number + 1;
       }
-    } while (page.size() == PAGE_SIZE);
-    if (writtenCount == 0) {
+    } while (page.size() == pageSize);
+    Mp4Writer writer = new Mp4Writer(output);
+    List<Integer> omittedNumbers = new ArrayList<>();
+    boolean previousWritten = true;
+    for (int number : numbers) {
+      previousWritten = copySegment(path + "/" + number, streamId, writer, previousWritten);
+      if (!previousWritten) {
+        omittedNumbers.add(number);
+      }
+    }
+    if (omittedNumbers.size() == numbers.size()) {
       throw new IOException(
           "stream \"%s\" has no saved segment%s"
               .formatted(name, omittedNumbers.isEmpty() ? "" : " with the files that it needs"));

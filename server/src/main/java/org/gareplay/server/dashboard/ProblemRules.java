@@ -15,6 +15,7 @@ import org.gareplay.server.edge.RecentActivity;
 import org.gareplay.server.edge.StreamHealth;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.replication.ReplicatedLog;
 
 /** The conditions that need an operator's attention, and their descriptions. */
 final class ProblemRules {
@@ -40,6 +41,12 @@ final class ProblemRules {
 
   private ProblemRules() {}
 
+  private static boolean isSavingVideo(OriginStatus origin) {
+    return origin.problem() == null
+        || (origin.replica().role() == ReplicaStatus.Role.LEADER
+            && origin.problem().equals(ReplicatedLog.COPYING_PROBLEM));
+  }
+
   /** Lists the faults that leave a sector or the whole venue without live video. */
   static List<String> listOutages(
       DeploymentStatus status, List<Sector> sectors, List<StreamHealth> streams) {
@@ -54,7 +61,7 @@ final class ProblemRules {
       outages.add(
           "the origin has lost its majority: %d of %d replicas answer, and it needs %d"
               .formatted(origins.size(), status.origins().size(), majorityCount));
-    } else if (origins.stream().allMatch(origin -> origin.problem() != null)) {
+    } else if (origins.stream().noneMatch(ProblemRules::isSavingVideo)) {
       outages.add("the origin saves no video: none of its replicas is ready");
     }
     List<Integer> unservedIds =

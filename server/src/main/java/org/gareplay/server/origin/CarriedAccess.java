@@ -13,6 +13,7 @@ import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StorageFormatException;
+import org.slf4j.LoggerFactory;
 
 /**
  * The restrictions that {@code match new} leaves in a data directory for the next match.
@@ -43,7 +44,10 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
     return new CarriedAccess(keyRetired, phoneIds);
   }
 
-  /** Returns what a stopped replica has carried itself, and what its match has added. */
+  /**
+   * Returns what a stopped replica has carried itself, and what its match has added. A damaged log
+   * may hide a rotation, so it retires the key.
+   */
   public static CarriedAccess collectRestrictions(ReadOnlyDisk disk) {
     CarriedAccess earlier = readFile(disk);
     AtomicBoolean keyRetired = new AtomicBoolean(earlier.keyRetired);
@@ -59,6 +63,13 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
             phoneIds.addAll(change.access().listPermanentPhoneIds());
           }
         });
+    if (StoredLog.isDamaged(disk)) {
+      keyRetired.set(true);
+      LoggerFactory.getLogger(CarriedAccess.class)
+          .warn(
+              "The log is damaged, and may lack revocations of season tickets; unless another"
+                  + " replica's log is intact, repeat them in the new match");
+    }
     return new CarriedAccess(keyRetired.get(), phoneIds);
   }
 

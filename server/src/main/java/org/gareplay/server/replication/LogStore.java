@@ -111,7 +111,7 @@ final class LogStore implements RaftStore {
         loadRecord(record);
       }
     }
-    if (reader.getUnreadableEnd() > 0 || (writtenBytes == 0 && hasSegmentFiles())) {
+    if (reader.getUnreadableEnd() > 0 || (writtenBytes == 0 && hasSegmentFiles(disk))) {
       return false;
     }
     if (provenBytes < writtenBytes) {
@@ -120,7 +120,7 @@ final class LogStore implements RaftStore {
     return true;
   }
 
-  private boolean hasSegmentFiles() {
+  static boolean hasSegmentFiles(Disk disk) {
     return disk.listFiles().stream().anyMatch(name -> name.startsWith(BlobFiles.FILE_PREFIX));
   }
 
@@ -180,7 +180,7 @@ final class LogStore implements RaftStore {
   }
 
   private void loadDamage() {
-    if (hasSegmentFiles()) {
+    if (hasSegmentFiles(disk)) {
       damage = LogDamage.MISSING_LOG;
     }
     for (DamagedLog log : DamagedLog.readQuarantinedLogs(disk)) {

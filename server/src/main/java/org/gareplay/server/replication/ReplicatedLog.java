@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * when it and its blob are durable on a majority. Call {@link #runDueTasks} after each event.
  */
 public final class ReplicatedLog {
+  /** The only problem with which a leader still saves video. */
+  public static final String COPYING_PROBLEM = "catching up";
+
   private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
 
   /** No video is accepted from this size of the log on. */
@@ -283,7 +286,7 @@ public final class ReplicatedLog {
     if (spaceProblem != null) {
       return spaceProblem;
     }
-    return filesCopied ? progress.getProblem() : "catching up";
+    return filesCopied || progress.getProblem() != null ? progress.getProblem() : COPYING_PROBLEM;
   }
 
   /** Returns why the leader has no space for another entry, or null if it has. */

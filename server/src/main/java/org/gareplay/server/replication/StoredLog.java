@@ -102,6 +102,20 @@ public record StoredLog(
     }
   }
 
+  /** Returns whether the log has lost a record that had been durable. */
+  public static boolean isDamaged(ReadOnlyDisk disk) {
+    LogReader reader = new LogReader(disk, FILE_NAME);
+    long validBytes = 0;
+    LogReader.LogRecord record;
+    while ((record = reader.readNextRecord()) != null) {
+      if (record.durableBytes() > validBytes) {
+        return true;
+      }
+      validBytes += record.offset() == validBytes ? record.frameBytes() : 0;
+    }
+    return reader.getUnreadableEnd() > 0 || (validBytes == 0 && LogStore.hasSegmentFiles(disk));
+  }
+
   /** Returns a function from a blob to the name of its intact file, or null. It needs no log. */
   public static Function<BlobId, @Nullable String> createFileFinder(ReadOnlyDisk disk) {
     return new BlobFiles(createContext(new ReplicaConfig(0, 1, StartMode.NORMAL), disk))

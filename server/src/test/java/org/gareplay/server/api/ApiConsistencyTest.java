@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -111,6 +113,27 @@ class ApiConsistencyTest {
     new VideoDownloader(client, 0).downloadStream("lagging", 0, output);
 
     assertThat(output.toByteArray()).isEqualTo(joinSegments("lagging", 2));
+  }
+
+  @Test
+  void shouldEndAnExportThatIsSlowerThanItsLiveStream() throws Exception {
+    origins.publishRecording("growing", recording);
+    byte[] expected = joinSegments("growing", 1);
+    ByteArrayOutputStream copy = new ByteArrayOutputStream();
+    OutputStream output =
+        new FilterOutputStream(copy) {
+          @Override
+          public void write(byte[] bytes) throws IOException {
+            if (copy.size() == 0) {
+              origins.publishRecording("growing", recording);
+            }
+            copy.write(bytes);
+          }
+        };
+    new VideoDownloader(new OriginApiClient(origins.venue, origins.keys), 0, /* pageSize= */ 1)
+        .downloadStream("growing", 0, output);
+
+    assertThat(copy.toByteArray()).isEqualTo(expected);
   }
 
   /** Like a replica with a full disk, it lists a segment whose file it cannot get. */

@@ -19,12 +19,16 @@ import java.util.stream.Stream;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.origin.CarriedAccess;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.transport.KeyDirectory;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs up and restores the match of release 0.1.0, which has uploads and a key rotation. */
 class BackupTest {
@@ -180,6 +184,20 @@ class BackupTest {
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       assertThat(origins.servers[0].getReplica().getStatus().replica().missingFileCount()).isOne();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRetireTheSigningKeyIfDamageMayHideItsRotation(boolean endIntact) throws Exception {
+    // Each start appends a record which proves that the earlier ones were durable.
+    Path log = data.resolve("log");
+    int fixtureBytes = (int) Files.size(log);
+    new LoopbackOrigins(directory).close();
+    byte[] bytes = Files.readAllBytes(log);
+    Arrays.fill(bytes, endIntact ? 100 : 0, endIntact ? fixtureBytes : bytes.length, (byte) 0);
+    Files.write(log, bytes);
+
+    assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(data)).keyRetired()).isTrue();
   }
 
   @Test

@@ -75,6 +75,18 @@ class ProblemRulesTest {
         .hasSize(expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"LEADER, catching up, 0", "CATCHING_UP, catching up, 1", "LEADER, disk full, 1"})
+  void shouldReportNoOutageWhileTheLeaderOnlyCopiesFiles(
+      ReplicaStatus.Role role, String problem, int expectedCount) {
+    ReplicaStatus replica = new ReplicaStatus(0, role, 0, 1, 1, List.of(), 9, 0, 0);
+    OriginStatus origin = new OriginStatus(replica, problem, 0, 0, 0, 0, 0, 0, List.of());
+    DeploymentStatus status =
+        new DeploymentStatus(List.of(new Node<>(0, URL, origin, null)), List.of());
+
+    assertThat(ProblemRules.listOutages(status, List.of(), List.of())).hasSize(expectedCount);
+  }
+
   private static List<String> listWarnings(
       Node<OriginStatus> first, Node<OriginStatus> second, Node<OriginStatus> third) {
     return ProblemRules.listWarnings(

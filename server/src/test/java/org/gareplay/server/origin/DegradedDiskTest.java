@@ -151,6 +151,11 @@ class DegradedDiskTest extends ThreeReplicaFixture {
     }
     assertThat(cluster.getLeaderId()).isEqualTo(followerId);
     assertServesFirstSegment();
+    // Only the new segments pass the filter.
+    cluster.chunkBytes = 400;
+    cluster.capturing = true;
+    assertPublishes();
+    assertThat(cluster.getProblem(followerId)).isEqualTo("catching up");
   }
 
   @Test
