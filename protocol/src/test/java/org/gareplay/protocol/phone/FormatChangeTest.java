@@ -73,6 +73,28 @@ class FormatChangeTest {
     assertThat(phone.playouts.size()).isGreaterThan((int) absenceMs / 2000);
   }
 
+  @Test
+  void shouldPassTheReservedNumbersOfTwoQuickChangesWithoutManifests() {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    selectSegmentDuration(200);
+    network.streamSegments(5);
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    phone.playouts.clear();
+
+    for (int segmentMs : List.of(200, 400, 1000)) {
+      selectSegmentDuration(segmentMs);
+      origin.restartCamera();
+      origin.captureSegment();
+      phone.receiveTimeline();
+      network.runFor(400_000);
+    }
+    network.runFor(5 * TestNetwork.SECOND_US);
+
+    assertThat(phone.playouts.size()).isBetween(3, 50);
+  }
+
   /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */
   @ParameterizedTest
   @CsvSource({"20, true", "20, false", "800, true", "800, false"})

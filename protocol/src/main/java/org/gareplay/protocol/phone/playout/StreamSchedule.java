@@ -19,12 +19,13 @@ final class StreamSchedule {
   /** For number {@code n}, a time at which neither it nor a later number had been published. */
   private final NavigableMap<Integer, Long> unpublishedAtMs = new TreeMap<>();
 
+  /** By its first number, the exclusive end of each range of reserved numbers. */
+  private final NavigableMap<Integer, Integer> reservedEndNumbers = new TreeMap<>();
+
   private Timeline.@Nullable Stream grid;
   private boolean gridSigned;
   private int latestNumber = -1;
   private long knownAtMs;
-  private int firstReservedNumber;
-  private int reservedEndNumber;
 
   StreamSchedule(int streamId) {
     this.streamId = streamId;
@@ -76,8 +77,7 @@ final class StreamSchedule {
       int firstNumber = Math.max(latestNumber, grid.getNumberAt(timeMs)) + 1;
       int endNumber = next.getNumberAt(grid.getScheduledEndMs(grid.latestNumber() - 1));
       if (endNumber - firstNumber > MIN_RESERVED_COUNT) {
-        firstReservedNumber = firstNumber;
-        reservedEndNumber = Math.min(endNumber, next.latestNumber());
+        reservedEndNumbers.put(firstNumber, Math.min(endNumber, next.latestNumber()));
       }
     }
     grid = next;
@@ -85,7 +85,8 @@ final class StreamSchedule {
 
   /** Returns the first number from {@code number} on that no change of format has reserved. */
   int getUnreservedNumber(int number) {
-    return number >= firstReservedNumber ? Math.max(number, reservedEndNumber) : number;
+    Map.Entry<Integer, Integer> range = reservedEndNumbers.floorEntry(number);
+    return range == null ? number : Math.max(number, range.getValue());
   }
 
   /** Returns whether a skip of {@code number} on schedule can cost no later video. */
