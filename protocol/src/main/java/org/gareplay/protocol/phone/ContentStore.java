@@ -4,8 +4,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Storage for verified generations, keyed by generation identifier, and for one small checkpoint of
- * the match's schedule. The phone decides what to evict, and verifies again whatever it finds after
+ * Storage for verified generations, keyed by generation identifier, and for small checkpoints of
+ * the match's schedule and the mobile data used. The phone decides what to evict, and verifies again whatever it finds after
  * a restart, so a store may lose or tear entries.
  */
 public interface ContentStore {

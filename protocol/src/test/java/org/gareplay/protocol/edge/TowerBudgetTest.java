@@ -24,6 +24,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The radio is dead, so every phone asks the tower for every segment. */
@@ -154,6 +155,28 @@ class TowerBudgetTest {
 
     assertThat(phones.get(0).getTowerVideoBytes()).isGreaterThan(1_000_000);
     assertThat(phones.get(1).listOutcomes()).hasSize(3).containsOnly(Outcome.FULL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, SKIPPED", "true, FULL"})
+  void shouldCountMobileDataAcrossRestartsWithinOneMatch(boolean nextMatch, Outcome expected) {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    DutyLimits limits = new DutyLimits(false, 0, 60_000);
+    phone.setDutyLimits(limits);
+    network.streamSegments(8);
+    assertThat(phone.listOutcomes()).contains(Outcome.FULL).endsWith(Outcome.SKIPPED);
+    if (nextMatch) {
+      network.origin.startEmptyMatch();
+    }
+
+    phone.restartNode();
+    phone.setDutyLimits(limits);
+    phone.subscribeStream("live");
+    network.runFor(2 * SECOND_US);
+    phone.playouts.clear();
+    network.streamSegments(2);
+
+    assertThat(phone.listOutcomes()).containsOnly(expected);
   }
 
   @Test

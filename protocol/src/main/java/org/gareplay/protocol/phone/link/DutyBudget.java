@@ -1,17 +1,50 @@
 package org.gareplay.protocol.phone.link;
 
+import org.gareplay.protocol.phone.ChecksummedEntry;
+import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
 
 /** Compares the battery and the mobile data used with the fan's limits. */
 public final class DutyBudget {
+  private static final long CONTENT_ID = Long.MIN_VALUE + 1;
+  private static final long SAVE_INTERVAL_US = 2_000_000;
+
   private final PhoneHost host;
+  private final ChecksummedEntry entry;
   private DutyLimits limits = DutyLimits.DEFAULT;
   private long mobileBytes;
 
-  public DutyBudget(PhoneHost host) {
+  /** The mobile data of earlier processes, which counts only in {@link #earlierMatchId}. */
+  private long earlierBytes;
+
+  private long earlierMatchId;
+  private long saveDueUs = Times.NEVER_US;
+
+  public DutyBudget(PhoneHost host, ContentStore store) {
     this.host = host;
+    entry = new ChecksummedEntry(store, CONTENT_ID);
+    try {
+      WireReader reader = new WireReader(entry.readBody());
+      earlierMatchId = reader.readInt64();
+      earlierBytes = reader.readInt64();
+    } catch (MalformedMessageException e) {
+      entry.removeEntry();
+    }
+  }
+
+  /** Saves the mobile data used, once {@code matchId} is known and so not 0. */
+  public void saveIfDue(long nowUs, long matchId) {
+    if (matchId != 0 && nowUs >= saveDueUs) {
+      saveDueUs = nowUs + SAVE_INTERVAL_US;
+      earlierBytes = matchId == earlierMatchId ? earlierBytes : 0;
+      entry.writeBody(new WireWriter().writeInt64(matchId).writeInt64(earlierBytes + mobileBytes).toByteArray());
+    }
   }
 
   public void setLimits(DutyLimits limits) {
@@ -38,6 +71,6 @@ public final class DutyBudget {
   }
 
   public boolean hasMobileData() {
-    return mobileBytes < limits.maxMobileBytes();
+    return earlierBytes + mobileBytes < limits.maxMobileBytes();
   }
 }

@@ -105,7 +105,7 @@ public final class Phone implements PhoneNode {
     counters = new Counters();
     locality = new Locality(config.venue(), config.ticket().block());
     sender = new FrameSender(config.ticket().phoneId(), host, timer, clock, locality);
-    duty = new DutyBudget(host);
+    duty = new DutyBudget(host, store);
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
     heads = new HeadActivity(timer);
@@ -470,6 +470,7 @@ public final class Phone implements PhoneNode {
     assessGenerations();
     deliveryMeter.onTimer(live.getMissedCount(), fetcher.isFetching());
     cache.expireGenerations();
+    duty.saveIfDue(nowUs, records.getDirectory().matchId());
   }
 
   /** Feeds each generation whose first feedback round is over to the adaptive estimates. */

@@ -1,9 +1,9 @@
 package org.gareplay.protocol.phone.playout;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.gareplay.protocol.phone.ChecksummedEntry;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
@@ -25,7 +25,7 @@ public final class Checkpoint {
   /** The absence that the durability promise covers. An older match may have ended. */
   private static final long MAX_ABSENCE_US = 60_000_000;
 
-  private final ContentStore store;
+  private final ChecksummedEntry entry;
   private final ProtocolClock clock;
   private final RecordStore records;
   private final LongSupplier wallClockMs;
@@ -34,7 +34,7 @@ public final class Checkpoint {
   public Checkpoint(
       ContentStore store, ProtocolClock clock, RecordStore records, LongSupplier wallClockMs) {
     this.wallClockMs = wallClockMs;
-    this.store = store;
+    entry = new ChecksummedEntry(store, CONTENT_ID);
     this.clock = clock;
     this.records = records;
   }
@@ -54,22 +54,14 @@ public final class Checkpoint {
     WireWriter writer = new WireWriter().writeInt64(nowUs).writeInt64(dueUs);
     writer.writeInt64(clock.getEarliestTimeUs(0));
     writer.writeList(records.findRecords(keys), (out, record) -> out.writeBlob(record.getBytes()));
-    byte[] body = writer.writeInt64(wallClockMs.getAsLong()).toByteArray();
-    store.putContent(
-        CONTENT_ID,
-        new WireWriter().writeBlob(body).writeInt32(Arrays.hashCode(body)).toByteArray());
+    entry.writeBody(writer.writeInt64(wallClockMs.getAsLong()).toByteArray());
   }
 
   /** Applies an intact and recent checkpoint, whose records are verified like a neighbour's. */
   void restoreState(long nowUs) {
-    byte[] entry = store.getContent(CONTENT_ID);
     try {
-      WireReader envelope = new WireReader(entry == null ? new byte[0] : entry);
-      byte[] body = envelope.readBlob();
+      byte[] body = entry.readBody();
       WireReader reader = new WireReader(body);
-      if (envelope.readInt32() != Arrays.hashCode(body)) {
-        return;
-      }
       long savedAtUs = reader.readInt64();
       long maxElapsedUs = reader.readInt64() - savedAtUs + MAX_ABSENCE_US;
       long matchTimeUs = savedAtUs + reader.readInt64();
@@ -86,7 +78,7 @@ public final class Checkpoint {
         }
       }
     } catch (MalformedMessageException e) {
-      store.removeContent(CONTENT_ID);
+      entry.removeEntry();
     }
   }
 }
