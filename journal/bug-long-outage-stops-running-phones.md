@@ -15,5 +15,5 @@ It now ignores a jump of the numbers in a record that looks old, and asks for th
 **Test.** `MatchTimeTest.shouldResumeAtTrueTimeAfterAnOutageBeyondTheHorizon`, `shouldResumeAtTrueTimeAfterALongOutageResetsAllWallClocks` and `shouldNotUseNumbersThatPhonesSkippedWhileAllWallClocksStopped`;
 `FormatChangeTest.shouldPlayAgainAfterAnOutageThatServersUnderestimate`. The last two failed before. They replace a test that demanded the true time, which no server can know.
 
-**Cost.** 8 bytes per log entry. The log does not say whether a witness survived, so every such outage leaves the gap, even within a group of pictures. One `requestSegments` cannot span it.
+**Cost.** 8 bytes per log entry. The log does not say whether a witness survived, so every such outage leaves the gap, even within a group of pictures. An app that requests the whole gap needs 360 requests.
 A segment that was captured in the second before the origin resumed can still get a number that a phone has skipped.

@@ -5,11 +5,14 @@ import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
-/** An entry of a {@link ContentStore} that holds a phone's own state, which no manifest verifies. */
+/**
+ * An entry of a {@link ContentStore} that holds a phone's own state, which no manifest verifies.
+ */
 public record ChecksummedEntry(ContentStore store, long contentId) {
   public void writeBody(byte[] body) {
     store.putContent(
-        contentId, new WireWriter().writeBlob(body).writeInt32(Arrays.hashCode(body)).toByteArray());
+        contentId,
+        new WireWriter().writeBlob(body).writeInt32(Arrays.hashCode(body)).toByteArray());
   }
 
   /**

@@ -12,6 +12,7 @@ import org.gareplay.protocol.testing.TestSegment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone skips by its last schedule while the camera changes the segment duration. */
@@ -93,6 +94,34 @@ class FormatChangeTest {
     network.runFor(5 * TestNetwork.SECOND_US);
 
     assertThat(phone.playouts.size()).isBetween(3, 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldSkipWhatWasSavedSinceAJumpOfMatchTimeThatThePhoneMissed(boolean towerConnected) {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    network.streamSegments(2);
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    // Match time advances by a minute in which no time passes for the phone.
+    phone.running = false;
+    network.runFor(60 * TestNetwork.SECOND_US);
+    phone.advanceLocalClock(-60 * TestNetwork.SECOND_US);
+    phone.running = true;
+    origin.endOutage();
+    List<TestSegment> saved = network.streamSegments(7);
+    phone.playouts.clear();
+
+    phone.towerConnected = towerConnected;
+    phone.receiveFilter = frame -> true;
+    network.streamSegments(5);
+
+    assertThat(phone.listOutcomes()).hasSizeLessThan(16).endsWith(Outcome.FULL);
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .containsAll(
+            saved.stream().map(segment -> segment.getManifest().segment().number()).toList());
   }
 
   /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */

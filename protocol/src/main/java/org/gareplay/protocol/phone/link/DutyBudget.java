@@ -43,7 +43,11 @@ public final class DutyBudget {
     if (matchId != 0 && nowUs >= saveDueUs) {
       saveDueUs = nowUs + SAVE_INTERVAL_US;
       earlierBytes = matchId == earlierMatchId ? earlierBytes : 0;
-      entry.writeBody(new WireWriter().writeInt64(matchId).writeInt64(earlierBytes + mobileBytes).toByteArray());
+      entry.writeBody(
+          new WireWriter()
+              .writeInt64(matchId)
+              .writeInt64(earlierBytes + mobileBytes)
+              .toByteArray());
     }
   }
 

@@ -134,9 +134,10 @@ final class LiveCursor {
    * Reports every outcome that is decided, and sets a timer for the next one.
    *
    * @param informedAtUs when the phone learned the time, or {@link Times#FOREVER_US} while it does
-   *     not know it; what had been published and had expired by then gets no outcome
+   *     not know it
+   * @param reportedFromUs what had been published and had expired by then gets no outcome
    */
-  void advance(long informedAtUs, Consumer<PlayedSegment> listener) {
+  void advance(long informedAtUs, long reportedFromUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
     if (informedAtUs != Times.FOREVER_US) {
       minSkipUs = findMinSkipUs(informedAtUs);
@@ -144,7 +145,7 @@ final class LiveCursor {
         referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
         nextNumber = played.number() + 1;
         started = true;
-        if (!isExpiredAt(played.number(), informedAtUs)
+        if (!isExpiredAt(played.number(), reportedFromUs)
             || played.number() > schedule.getLatestNumber()) {
           listener.accept(played);
         }

@@ -48,6 +48,12 @@ public final class LivePlayout {
   private long informedAtUs = Times.FOREVER_US;
   private long clockOffsetUs;
 
+  /** What had been published and had expired by this time gets no outcome. */
+  private long reportedFromUs = Times.FOREVER_US;
+
+  /** The local time at which the newest timeline was signed. */
+  private long timelineAtUs;
+
   /** Whether match time has jumped forward since the newest timeline. */
   private boolean jumped;
 
@@ -115,6 +121,7 @@ public final class LivePlayout {
       earlierResumeNumbers.putAll(resumeNumbers);
       resumeNumbers.clear();
       informedAtUs = Times.FOREVER_US;
+      reportedFromUs = Times.FOREVER_US;
       jumped = false;
       watchedSinceUs = timer.getNowUs() - 1000L * directory.playoutDelayMs();
     }
@@ -180,7 +187,7 @@ public final class LivePlayout {
     }
     checkpoint.saveIfDue(nowUs);
     if (cursor != null) {
-      cursor.advance(informedAtUs, this::reportOutcome);
+      cursor.advance(informedAtUs, reportedFromUs, this::reportOutcome);
       cursor.declareNeeds(requests);
     } else if (streamName != null) {
       requests.needDirectory(records.getDirectory().version());
@@ -195,6 +202,8 @@ public final class LivePlayout {
     long offsetUs = clock.getEarliestTimeUs(0);
     if (informedAtUs != Times.FOREVER_US && offsetUs - clockOffsetUs > MIN_JUMP_US) {
       informedAtUs = Times.FOREVER_US;
+      // Segments may have been saved since then, but none in the time that was jumped.
+      reportedFromUs = Math.max(reportedFromUs, timelineAtUs);
       jumped = true;
     }
     clockOffsetUs = offsetUs;
@@ -202,6 +211,8 @@ public final class LivePlayout {
     jumped &= nowUs + offsetUs - 1000 * timelineMs > MIN_JUMP_US;
     if (!jumped && (cursor != null || timelineMs > 0)) {
       informedAtUs = Math.min(informedAtUs, nowUs);
+      reportedFromUs = Math.min(reportedFromUs, nowUs);
+      timelineAtUs = 1000 * timelineMs - offsetUs;
     }
   }
 
