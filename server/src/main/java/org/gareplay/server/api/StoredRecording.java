@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.gareplay.server.storage.Directories;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +107,7 @@ final class StoredRecording {
           "a feed",
           approved ? MIN_APPROVED_FREE_BYTES : SegmentFiles.MIN_FREE_BYTES);
     }
+    createPrivateFile(file);
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       output.seek(offset);
       output.write(bytes);
@@ -130,7 +131,8 @@ final class StoredRecording {
     if (previous == null || latest.positionMs() > previous.positionMs()) {
       ByteBuffer fields = ByteBuffer.allocate(2 * Long.BYTES);
       fields.putLong(latest.positionMs()).putLong(latest.timestampUs());
-      Files.write(checkpointFile, fields.array(), CREATE, WRITE, DSYNC);
+      createPrivateFile(checkpointFile);
+      Files.write(checkpointFile, fields.array(), WRITE, DSYNC);
       if (previous == null) {
         Directories.syncPath(file.resolveSibling(""));
       }
@@ -142,6 +144,13 @@ final class StoredRecording {
     deleted = true;
     Files.deleteIfExists(checkpointFile);
     Files.deleteIfExists(file);
+  }
+
+  private static void createPrivateFile(Path path) throws IOException {
+    if (Files.notExists(path)) {
+      Files.createFile(
+          path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
   }
 
   private void checkExists() throws NoSuchFileException {

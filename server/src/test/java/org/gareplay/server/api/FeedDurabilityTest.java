@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -342,6 +343,15 @@ class FeedDurabilityTest {
       response = origins.sendRequest(1, fan, "DELETE feeds/" + name);
     } while (response.statusCode() == 503);
     return response;
+  }
+
+  @Test
+  void shouldHideItsRecordingFromOtherUsers() throws Exception {
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, 2000))).isEqualTo(200);
+
+    assertThat(Directories.listEntries(origins.getDataDirectory(0).resolve("gareplay-recordings")))
+        .map(file -> PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .containsExactly("rw-------", "rw-------");
   }
 
   @Test
