@@ -41,6 +41,9 @@ final class FragmentTracker {
   /** The time across the latest three headers, which is one fragment of each separate track. */
   private long headerPeriodUs;
 
+  /** A period is too long if its first header was reported earlier than its last. */
+  private long previousHeaderPeriodUs;
+
   private boolean headerSinceSound;
   private boolean soundAbsent;
   private long waitedSincePictureUs;
@@ -69,6 +72,7 @@ final class FragmentTracker {
       fragmentCount++;
       shortestFragmentUs = Math.min(shortestFragmentUs, fragmentUs);
     }
+    previousHeaderPeriodUs = headerPeriodUs;
     headerPeriodUs = headerIntervalUs + fragmentUs;
     headerIntervalUs = fragmentUs;
     headerSinceSound = true;
@@ -124,7 +128,8 @@ final class FragmentTracker {
    * a complete fragment of pictures as soon as it used to. Two fragments show how soon that is.
    */
   long getSoundTimeoutUs() {
-    long expectedUs = soundAbsent ? headerIntervalUs : headerPeriodUs;
+    long expectedUs =
+        soundAbsent ? headerIntervalUs : Math.min(headerPeriodUs, previousHeaderPeriodUs);
     boolean complete = videoEndUs - headerUs >= expectedUs - MAX_TRACK_OFFSET_US;
     return !multiplexed && complete && fragmentCount > 3
         ? longestSoundWaitUs + SOUND_TIMEOUT_US

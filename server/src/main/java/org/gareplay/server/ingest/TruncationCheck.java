@@ -19,7 +19,8 @@ final class TruncationCheck {
       List.of("ftyp", "moov", "mdat", "free", "wide", "skip");
 
   /** Other bytes after the last box may be a vendor's trailer. */
-  private static final List<String> MEDIA_BOX_TYPES = List.of("moov", "moof", "mdat");
+  private static final List<String> MEDIA_BOX_TYPES =
+      List.of("moov", "styp", "sidx", "moof", "mdat");
 
   private static final String EBML_ID = "\u001aE\u00df\u00a3";
   private static final int MATROSKA_SEGMENT_ID = 0x18538067;
@@ -102,10 +103,12 @@ final class TruncationCheck {
     while (input.available() > 0) {
       String type = readType(input);
       int size = Integer.reverseBytes(input.readInt());
-      input.skipNBytes(size == -1 ? 4 : Integer.toUnsignedLong(size));
       if (size != -1 && type.equals("RIFF")) {
+        // Some muxers count the chunk's own header.
+        input.skipNBytes(Integer.toUnsignedLong(size) - 8);
         return;
       }
+      input.skipNBytes(size == -1 ? 4 : Integer.toUnsignedLong(size));
       input.skipBytes(size == -1 ? 0 : size & 1);
     }
   }

@@ -21,11 +21,14 @@ final class VariantSelector {
    * variant also gives the sound, unless the operator has selected a track.
    */
   static Input selectVariant(Input input) throws IOException {
-    JsonNode result = VideoProbe.runProbe(input.withOptions(List.of("-analyzeduration", "2M")));
+    JsonNode result =
+        VideoProbe.runProbe(
+            input.withOptions(List.of("-analyzeduration", "2M", "-probesize", "50M")));
     List<JsonNode> videos = new ArrayList<>();
     for (JsonNode stream : result.path("streams")) {
-      // DASH lists thumbnails as MJPEG video.
-      if (countPixels(stream) > 0 && !stream.path("codec_name").asText().equals("mjpeg")) {
+      // Only decodable video has a pixel format. Thumbnails and cover art also count as video.
+      if (stream.has("pix_fmt")
+          && !List.of("mjpeg", "png").contains(stream.path("codec_name").asText())) {
         videos.add(stream);
       }
     }
