@@ -108,7 +108,13 @@ final class PublishCommand implements Callable<Integer> {
                 drainOnly ? Publisher::setDrainOnly : created -> created.setTitle(title))) {
       if (camera != null) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCapture(camera), "shutdown"));
-        captureSegments(camera, publisher);
+        try {
+          captureSegments(camera, publisher);
+        } catch (IOException e) {
+          // The video before the failure is still saved.
+          publisher.awaitDrained(Duration.ofSeconds(drainTimeoutSeconds));
+          throw e;
+        }
       }
       if (!publisher.awaitDrained(Duration.ofSeconds(drainTimeoutSeconds))) {
         throw new IOException(

@@ -140,6 +140,9 @@ public record CameraInput(
           List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000 + pauseUs)));
     } else if (scheme.equals("rtsp")) {
       options.addAll(List.of("-rtsp_flags", "prefer_tcp"));
+    } else if (scheme.startsWith("http") && !"image2".equals(ffmpegFormat)) {
+      // Resumes an interrupted download at its offset, if the server accepts ranges.
+      options.addAll(List.of("-reconnect", "1", "-reconnect_delay_max", "1"));
     } else if (DATAGRAM_SCHEMES.contains(scheme)) {
       options.addAll(List.of("-localaddr", url.getHost().replaceAll("[\\[\\]]", "")));
     }

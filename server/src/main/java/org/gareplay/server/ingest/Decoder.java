@@ -85,6 +85,7 @@ final class Decoder implements AutoCloseable {
   private volatile boolean audioMapped = true;
   private volatile boolean ended;
   private volatile boolean exhausted;
+  private volatile boolean premature;
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
@@ -155,8 +156,13 @@ final class Decoder implements AutoCloseable {
     return audioMapped;
   }
 
-  boolean hasEndedCleanly() {
-    return exhausted && !process.hasLoggedError();
+  /** Returns whether ffmpeg has exited by itself, and not for a stall or a change of tracks. */
+  boolean isExhausted() {
+    return exhausted;
+  }
+
+  boolean hasEndedPrematurely() {
+    return premature;
   }
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
@@ -309,6 +315,10 @@ final class Decoder implements AutoCloseable {
       reportWrongPassphrase();
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
       throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
+    } else if (event instanceof DecoderLog.PrematureEnd) {
+      premature = true;
+    } else if (event instanceof DecoderLog.SkippedSegment && input.trusted()) {
+      LOGGER.atWarn().addKeyValue("input", input.name()).log("cannot fetch a segment");
     } else if (event instanceof DecoderLog.UnmappedAudio) {
       audioMapped = false;
     } else if (event instanceof DecoderLog.MissingChannel) {

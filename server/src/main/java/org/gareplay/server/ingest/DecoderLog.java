@@ -60,6 +60,19 @@ final class DecoderLog {
           FfmpegProcess.LOG_CONTEXT
               + "\\[verbose] Stream map '.{0,20}' matches no streams; ignoring");
 
+  /** ffmpeg 9 also reports an error during demuxing at the end of whole MP4 without a size. */
+  private static final Pattern PREMATURE_END =
+      Pattern.compile(
+          "(?!\\[in#0/mov.*Error during demuxing)"
+              + FfmpegProcess.LOG_CONTEXT
+              + "\\[error] (File ended prematurely|Error during demuxing"
+              + "|.*: (partial file|Input/output error|Connection reset by peer)$)");
+
+  private static final Pattern SKIPPED_SEGMENT =
+      Pattern.compile(
+          FfmpegProcess.LOG_CONTEXT
+              + "\\[warning] (Failed to open segment|skipping \\d+ segments ahead)");
+
   private static final String FRAGMENT_HEADER = ", using it for dts";
 
   /** libsrt writes to standard error itself. */
@@ -77,6 +90,12 @@ final class DecoderLog {
 
   /** The selected audio track is absent or left out, so ffmpeg has selected another one. */
   record UnmappedAudio() implements Event {}
+
+  /** The demuxer could not read the input to its end. */
+  record PrematureEnd() implements Event {}
+
+  /** HLS goes on without a segment. */
+  record SkippedSegment() implements Event {}
 
   /** The audio track lacks a selected channel, which is silent instead. */
   record MissingChannel() implements Event {}
@@ -157,6 +176,11 @@ final class DecoderLog {
         && (unusable.group("index") == null
             || source.audioIndexes().contains(Integer.parseInt(unusable.group("index"))))) {
       listener.accept(new UnusableAudio());
+    }
+    if (PREMATURE_END.matcher(line).lookingAt()) {
+      listener.accept(new PrematureEnd());
+    } else if (SKIPPED_SEGMENT.matcher(line).lookingAt()) {
+      listener.accept(new SkippedSegment());
     }
     if (!opened) {
       parseDescription(line);

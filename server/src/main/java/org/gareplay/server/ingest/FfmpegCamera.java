@@ -161,6 +161,7 @@ public final class FfmpegCamera implements Camera {
           return paceChunk(chunk, decoder);
         }
         if (isFinite()) {
+          checkDownload(decoder);
           audioOptional = false;
           if (repetition == Repetition.NEVER || !reopenInput(input)) {
             return null;
@@ -235,6 +236,17 @@ public final class FfmpegCamera implements Camera {
     return input.withOptions(lateProgramStreamTrack ? Input.PROGRAM_STREAM_OPTIONS : List.of());
   }
 
+  /** Fails instead of reconnecting, which would repeat the recording from its start. */
+  private void checkDownload(Decoder decoder) throws IOException {
+    if (input.live() && decoder.hasEndedPrematurely() && !closed) {
+      String problem = "the recording at " + input.name() + " ended prematurely";
+      if (repetition == Repetition.NEVER) {
+        throw new IOException(problem);
+      }
+      reportProblem(problem);
+    }
+  }
+
   private Input selectVariant() throws IOException {
     pipeline.close();
     try {
@@ -264,7 +276,8 @@ public final class FfmpegCamera implements Camera {
       return true;
     }
     if (sizeKnown == null
-        && decoder.hasEndedCleanly()
+        && decoder.isExhausted()
+        && decoder.isOpened()
         && input.url().startsWith("http")
         && !decoder.getSource().isSegmented()) {
       sizeKnown = !closed && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT);

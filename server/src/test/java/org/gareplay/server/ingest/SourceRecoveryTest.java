@@ -1,10 +1,13 @@
 package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
@@ -13,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -534,6 +538,57 @@ class SourceRecoveryTest {
                     AudioChannels.FIRST_PAIR,
                     CameraInput.DEFAULT_STALL_TIMEOUT),
                 TestVideos.SMALL_FORMAT)) {
+      assertThat(readSegments(camera, 2).getDurationMs()).isEqualTo(2000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mp4 -movflags faststart,true", "mpegts,true", "matroska,false", "mpegts,false"})
+  void resumesAnInterruptedDownloadOrFails(String muxer, boolean resumable) throws IOException {
+    byte[] file = createStream(2, "-f " + muxer);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String range = exchange.getRequestHeaders().getFirst("Range");
+          int offset = resumable ? Integer.parseInt(range.replaceAll("\\D", "")) : 0;
+          if (resumable) {
+            exchange
+                .getResponseHeaders()
+                .add(
+                    "Content-Range",
+                    "bytes %s-%s/%s".formatted(offset, file.length - 1, file.length));
+          }
+          try (exchange) {
+            exchange.sendResponseHeaders(resumable ? 206 : 200, file.length - offset);
+            int end = offset < file.length * 3 / 4 ? file.length * 3 / 4 : file.length;
+            exchange.getResponseBody().write(file, offset, end - offset);
+            exchange.getResponseBody().flush();
+          }
+        });
+    server.start();
+    String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/goal";
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput(url, null, false), TestVideos.SMALL_FORMAT)) {
+      if (resumable) {
+        assertThat(readSegments(camera, 3).getDurationMs()).isEqualTo(2000);
+      } else {
+        assertThatThrownBy(() -> readSegments(camera, 3)).hasMessageContaining("ended prematurely");
+      }
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void endsWithARecordingThatStartsBetweenKeyFrames() throws IOException {
+    byte[] stream = createStream(3, "-f mpegts");
+    byte[] file = Arrays.copyOfRange(stream, 20 * 188, stream.length);
+    try (TestWebServer server = new TestWebServer(false, name -> file);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("goal.ts"), null, false), TestVideos.SMALL_FORMAT)) {
       assertThat(readSegments(camera, 2).getDurationMs()).isEqualTo(2000);
     }
   }
