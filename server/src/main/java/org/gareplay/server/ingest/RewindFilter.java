@@ -19,7 +19,10 @@ final class RewindFilter {
       latestSoundUs = Math.max(latestSoundUs, sound.timestampUs());
       return repeated;
     }
-    long timestampUs = ((DecoderLog.Picture) frame).timestampUs();
+    if (!(frame instanceof DecoderLog.Picture picture)) {
+      return false;
+    }
+    long timestampUs = picture.timestampUs();
     if (timestampUs + MAX_REWIND_US < latestPictureUs) {
       throw new InvalidVideoException(inputName + " has returned to earlier video");
     }

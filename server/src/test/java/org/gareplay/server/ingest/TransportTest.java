@@ -83,6 +83,7 @@ class TransportTest {
         "HTTP|0|" + HLS + "3",
         "HTTP|0|" + HLS + "3 -hls_segment_type fmp4",
         "HTTP|2|" + HLS + "4 -hls_segment_type fmp4",
+        "HTTP|0|dash -seg_duration 2",
         "FEED|0|webm -c:v libvpx -c:a libopus",
         "FEED|0|" + FRAGMENTS + "200k",
         "FEED|0|" + FRAGMENTS + "2M",
@@ -160,7 +161,10 @@ class TransportTest {
 
   private Path createSource(int audioStartSeconds, String muxer) throws IOException {
     return TestVideos.createVideo(
-        directory.resolve(muxer.startsWith("hls") ? "source.m3u8" : "source"),
+        directory.resolve(
+            muxer.startsWith("hls")
+                ? "source.m3u8"
+                : muxer.startsWith("dash") ? "source.mpd" : "source"),
         NumberedVideo.formatSource(9, audioStartSeconds) + "-f " + muxer);
   }
 
