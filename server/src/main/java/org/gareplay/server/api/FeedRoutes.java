@@ -40,6 +40,7 @@ final class FeedRoutes implements AutoCloseable {
   private final OriginOptions options;
   private final FeedHost host;
   private final RecordingReplicator replicator;
+  private final RecordingRepair repair;
   private final PeerForwarder forwarder;
   private final PieceReader pieces = new PieceReader(Runtime.getRuntime().maxMemory());
   private final RateLimiter startLimiter = new RateLimiter("live feeds", 3, Duration.ofMinutes(5));
@@ -52,6 +53,12 @@ final class FeedRoutes implements AutoCloseable {
     forwarder = new PeerForwarder(replica, List.of("Content-Type", "Retry-After", AGE_HEADER));
     replicator = new RecordingReplicator(replica, forwarder);
     host = new FeedHost(replica, replicator);
+    repair = new RecordingRepair(replica, replicator);
+  }
+
+  /** See {@link RecordingRepair#isCopying}. */
+  boolean isCopyingRecordings() {
+    return repair.isCopying();
   }
 
   void addRoutes(ApiRouter router) {
@@ -237,6 +244,7 @@ final class FeedRoutes implements AutoCloseable {
 
   @Override
   public void close() {
+    repair.close();
     host.close();
     replicator.close();
   }

@@ -57,7 +57,8 @@ public final class OriginServer implements AutoCloseable {
     new TicketRoutes(replica).addRoutes(router);
     addServerRoutes();
     registerMeters(http.getRegistry());
-    http.setHealthCheck(() -> replica.getStatus().problem() == null);
+    http.setHealthCheck(
+        () -> replica.getStatus().problem() == null && !feeds.isCopyingRecordings());
     http.start();
   }
 

@@ -117,12 +117,7 @@ public final class Backups {
   }
 
   private static Set<String> listOpenFeeds(StoredMatch match) {
-    return match
-        .getState()
-        .getCatalogue()
-        .listClips(
-            clip -> clip.kind() == Clip.Kind.FAN_FEED && clip.state() == Clip.State.PUBLISHED)
-        .stream()
+    return match.getState().getCatalogue().listClips(Clip::isApprovedFeed).stream()
         .map(Clip::name)
         .collect(Collectors.toCollection(TreeSet::new));
   }

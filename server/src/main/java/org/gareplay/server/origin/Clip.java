@@ -147,6 +147,11 @@ public record Clip(
     return state == State.PENDING || state == State.PUBLISHED;
   }
 
+  /** Returns whether this is a fan's camera that is approved, and has not ended. */
+  public boolean isApprovedFeed() {
+    return state == State.PUBLISHED && kind == Kind.FAN_FEED;
+  }
+
   /** Returns whether the clip is in the phones' catalogue. */
   boolean isReplay() {
     return state == State.PUBLISHED && kind != Kind.FAN_FEED;

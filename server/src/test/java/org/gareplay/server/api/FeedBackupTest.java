@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The origins stop while an approved feed has accepted video that is not saved yet. */
+/**
+ * The origins stop while an approved feed has accepted video that is not saved yet. After the
+ * restore, the only replica that got the backup stops too.
+ */
 @Timeout(120)
 class FeedBackupTest {
   private static final int SEGMENT_COUNT = 8;
@@ -44,6 +47,7 @@ class FeedBackupTest {
       for (int id = 0; id < 3; id++) {
         origins.waitUntilHealthy(id);
       }
+      origins.servers[summary.replicaId()].close();
       LoopbackOrigins.waitUntil(
           () -> origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode() != 503);
       assertThat(origins.requestAsOperator(0, "GET streams/" + name + "/segments").path("segments"))
