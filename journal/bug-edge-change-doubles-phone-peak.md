@@ -5,6 +5,7 @@ Found by the independent test of the clients. Three phones moved to the other ed
 **Cause.** The former edge keeps silent sessions for 30 s, and the coordinator added up all edges' counts of a block. The sessions' expiry also counted as phones that fell silent.
 
 **Fix.** A block counts as many phones as its fullest edge reports. Timeouts count only from 15 s before the peak last stood.
+The warning of a shortage also counted such a block twice (`ProblemRulesTest.shouldCountABlockOnceIfTwoEdgesReportIt`).
 
 **Tests.** `EdgeFailoverTest.shouldCountPhonesOnceWhileTheirFormerEdgeKeepsTheirSessions` and `StatusWindowTest.ignoresTheTimeoutsOfPhonesThatMovedToAnotherEdge` failed before.
 

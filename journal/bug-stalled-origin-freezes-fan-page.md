@@ -9,5 +9,6 @@ while the phone played every segment.
 A limit in the proxy would have had to refuse thumbnails of a healthy origin too.
 
 **Test.** `ReplayPageTest.leavesConnectionsForVideoWhileThumbnailsAndCutsHang` saw nine concurrent requests before, and sees two.
+The dashboard's thumbnails had the same fault, and now have a queue too (`DashboardActionTest.loadsOneThumbnailAtATime`).
 
 **Cost.** Thumbnails from the origin load one at a time. Each open tab has its own queues.

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.within;
 import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Mouse;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -93,6 +95,19 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(thumbnail).hasAttribute("title", Pattern.compile("has no video yet"));
     api.uploadFile("feeds/" + name + "/data", video);
     assertThat(thumbnail.locator("img")).not().hasJSProperty("naturalWidth", 0);
+  }
+
+  @Test
+  void loadsOneThumbnailAtATime() throws IOException {
+    List<Route> unanswered = new ArrayList<>();
+    page.route("**/thumbnail", unanswered::add);
+    openWithClips(Clip.State.PUBLISHED);
+    page.waitForCondition(() -> !unanswered.isEmpty());
+    page.waitForResponse("**/api/origin/clips?*", () -> {});
+    assertThat(unanswered).hasSize(1);
+
+    unanswered.get(0).abort();
+    page.waitForCondition(() -> unanswered.size() == 2);
   }
 
   @Test

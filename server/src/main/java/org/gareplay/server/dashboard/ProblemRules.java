@@ -1,7 +1,9 @@
 package org.gareplay.server.dashboard;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -139,15 +141,16 @@ final class ProblemRules {
    * Names the channel only in blocks whose tower suffices. Symbols that queue in a slow tower are
    * also measured as loss on the channel.
    */
-  private static List<String> listShortages(List<RecentActivity.Block> blocks) {
-    Map<String, List<Double>> demandsByResource = new LinkedHashMap<>();
+  static List<String> listShortages(List<RecentActivity.Block> blocks) {
+    // While a block changes its edge, both report it.
+    Map<String, Map<Integer, Double>> demandsByResource = new LinkedHashMap<>();
     for (RecentActivity.Block block : blocks) {
       boolean towerLimited = block.towerDemand() > 1;
       double demand = towerLimited ? block.towerDemand() : block.airtimeDemand();
       if (demand > 1) {
         demandsByResource
-            .computeIfAbsent(towerLimited ? "tower" : "channel", resource -> new ArrayList<>())
-            .add(demand);
+            .computeIfAbsent(towerLimited ? "tower" : "channel", resource -> new HashMap<>())
+            .merge(block.block(), demand, Math::max);
       }
     }
     return demandsByResource.entrySet().stream()
@@ -158,7 +161,7 @@ final class ProblemRules {
                     "the %s limits the quality in %d block(s): full quality needs up to %.0f %% of its capacity",
                     entry.getKey(),
                     entry.getValue().size(),
-                    100 * entry.getValue().stream().reduce(0.0, Math::max)))
+                    100 * Collections.max(entry.getValue().values())))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.util.List;
 import org.gareplay.server.dashboard.DeploymentStatus.Node;
 import org.gareplay.server.edge.Playback;
+import org.gareplay.server.edge.RecentActivity;
 import org.gareplay.server.edge.StreamHealth;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.replication.ReplicaStatus;
@@ -85,6 +86,17 @@ class ProblemRulesTest {
         new DeploymentStatus(List.of(new Node<>(0, URL, origin, null)), List.of());
 
     assertThat(ProblemRules.listOutages(status, List.of(), List.of())).hasSize(expectedCount);
+  }
+
+  @Test
+  void shouldCountABlockOnceIfTwoEdgesReportIt() {
+    RecentActivity.Block block =
+        new RecentActivity.Block(7, 10, 1, 18, 1.3, 0.1, new Playback(10, 0, 0, 0, 0));
+
+    assertThat(ProblemRules.listShortages(List.of(block, block)))
+        .singleElement()
+        .asString()
+        .contains("in 1 block(s)");
   }
 
   private static List<String> listWarnings(

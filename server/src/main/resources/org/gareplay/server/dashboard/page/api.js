@@ -28,4 +28,12 @@ export async function sendRequest(method, path, body, timeoutMs = ACTION_TIMEOUT
 }
 
 export const fetchJson = async (path) => (await sendRequest('GET', path, undefined, POLL_TIMEOUT_MS)).json();
-export const fetchObjectUrl = async (path) => URL.createObjectURL(await (await sendRequest('GET', path)).blob());
+
+let latestDownload = Promise.resolve();
+
+/** Downloads one file at a time: six that wait for a stalled origin would leave the polls no connection. */
+export function fetchObjectUrl(path) {
+  const download = latestDownload.then(async () => URL.createObjectURL(await (await sendRequest('GET', path)).blob()));
+  latestDownload = download.catch(() => {});
+  return download;
+}
