@@ -14,7 +14,8 @@
 - **Test:** `CommitReceiptTest`; `EdgeReceiptTest`; `LostReplicaTest.shouldIgnoreAFlagThatStaysInTheStartCommand`.
 - **Cost:** 28 bytes per heartbeat and answer. A second use of the flag needs a start without it in between. The
   publisher writes and syncs 37 bytes per segment, and waits for neither. An edge does so up to ten times per second, on its own thread;
-  if its directory is unwritable, as under an old systemd unit, it logs an error and keeps the receipt in memory. A fork that acknowledged changes on both sides needs a restore.
+  if its directory is unwritable, as under an old systemd unit, it logs an error and keeps the receipt in memory.
+  The first version ignored a receipt on a read-only disk, and logged no full one, as an independent test showed. A fork that acknowledged changes on both sides needs a restore.
 
 ## What no fix can reveal
 

@@ -10,8 +10,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.server.feed.OriginFeed;
 import org.gareplay.server.feed.ReceiptFile;
+import org.gareplay.server.origin.OriginMessage.CommitReceipt;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.FileDisk;
+import org.gareplay.server.storage.ReadOnlyDisk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +40,12 @@ final class ReceiptWriter implements AutoCloseable {
   ReceiptWriter(Path directory, OriginFeed feed) {
     this.directory = directory;
     this.feed = feed;
-    writeReceipt();
-    if (file != null) {
-      feed.addStoredReceipt(file.getLatest());
+    try {
+      feed.addStoredReceipt(new ReceiptFile(new ReadOnlyDisk(directory)).getLatest());
+    } catch (UncheckedIOException e) {
+      logger.error("Cannot read the commit receipt in {}: {}", directory, e.getMessage());
     }
+    writeReceipt();
     thread.scheduleWithFixedDelay(
         this::writeReceipt, WRITE_INTERVAL_MS, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
@@ -54,10 +58,13 @@ final class ReceiptWriter implements AutoCloseable {
       if (file == null) {
         file = new ReceiptFile(disk);
       }
-      if (file.storeReceipt(feed.getReceipt())) {
+      CommitReceipt receipt = feed.getReceipt();
+      if (file.storeReceipt(receipt)) {
         disk.beginSync();
         disk.completeSync();
         failing = false;
+      } else if (receipt.supersedes(file.getLatest())) {
+        throw new IOException("the disk is full");
       }
     } catch (IOException | UncheckedIOException e) {
       if (!failing) {

@@ -16,6 +16,9 @@ final class AccessPlanner {
   /** The replacements after a backup that a seat's first revocation after the restore covers. */
   private static final int MAX_UNKNOWN_REPLACEMENT_COUNT = 16;
 
+  /** Each restore skips a random number of further serials, so that two rarely issue one ticket. */
+  private static final int RESTORE_OFFSET_COUNT = 64;
+
   private final OriginHost host;
   private final MatchState state;
   private final AccessState access;
@@ -84,7 +87,10 @@ final class AccessPlanner {
       throw createSerialError(command.seasonPhoneIds().indexOf(seasonPhoneId));
     }
     if (access.mayLackReplacements(phoneId)) {
-      int lastSerial = access.getTickets().getSerial(phoneId) + MAX_UNKNOWN_REPLACEMENT_COUNT;
+      int lastSerial =
+          access.getTickets().getSerial(phoneId)
+              + MAX_UNKNOWN_REPLACEMENT_COUNT
+              + Math.floorMod(state.getDirectory().matchId(), RESTORE_OFFSET_COUNT);
       // The seat keeps one ticket that can be issued, if it has one now.
       serial = Math.max(serial, Math.min(lastSerial, Revocation.MAX_SERIAL - 2));
     }

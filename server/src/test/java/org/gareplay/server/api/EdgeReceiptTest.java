@@ -42,6 +42,9 @@ class EdgeReceiptTest {
         Files.move(directory.resolve("old-" + id), origins.getDataDirectory(id));
       }
       origins.startServers();
+      // The edge cannot write its directory, but can read it.
+      Files.delete(edgeDirectory.resolve("lock"));
+      Files.createDirectory(edgeDirectory.resolve("lock"));
       try (EdgeServer edge = startEdge(origins, edgeDirectory)) {
         LoopbackOrigins.waitUntil(
             () -> isAnyOutdated(origins) || edge.getReport().originConnected());

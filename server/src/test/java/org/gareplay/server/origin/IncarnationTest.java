@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.access.Revocation;
@@ -15,6 +16,7 @@ import org.gareplay.protocol.venue.Ticket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each restore gives the match a new id in its records, and new content keys. */
 class IncarnationTest extends ShortSegmentFixture {
@@ -90,6 +92,34 @@ class IncarnationTest extends ShortSegmentFixture {
     executeCommand(replacement);
     executeCommand(revocation);
     assertThat(tickets.getSerial(phoneId)).isEqualTo(validSerial + 1);
+  }
+
+  @Test
+  void shouldNotReissueTheReplacementOfAnEarlierRestoreOfTheSameBackup() {
+    SimulatedDisk secondCopy = cluster.copyDisk(0);
+    restoreBackup(cluster.copyDisk(0), 1);
+    int firstSerial = replaceSeat();
+    restoreBackup(secondCopy, 2);
+
+    assertThat(replaceSeat()).isNotEqualTo(firstSerial);
+  }
+
+  @Test
+  @ExpectedToFail("A restored log cannot know which of a seat's 255 serials were issued later")
+  void shouldReissueNoReplacementThatTheBackupLacks() {
+    SimulatedDisk backup = cluster.copyDisk(0);
+    List<Integer> issuedSerials = Stream.generate(this::replaceSeat).limit(100).toList();
+    restoreBackup(backup, 1);
+
+    assertThat(replaceSeat()).isNotIn(issuedSerials);
+  }
+
+  /** Returns the serial of the new ticket. */
+  private int replaceSeat() {
+    int phoneId = Ticket.FIRST_MATCH_TICKET_ID + 7;
+    executeCommand(new Command.RevokeSeats(List.of(7)));
+    executeCommand(new Command.IssueTickets(List.of(phoneId)));
+    return cluster.getOrigin(cluster.getLeaderId()).getTickets().getSerial(phoneId);
   }
 
   private void executeCommand(Command command) {
