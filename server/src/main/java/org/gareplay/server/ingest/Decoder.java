@@ -53,11 +53,6 @@ final class Decoder implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   record Frame(DecoderLog.Event event, byte[] bytes, long waitedUs) {}
 
-  /** Runs on the reader's thread while the input is silent. */
-  interface IdleAction {
-    void runAction() throws IOException;
-  }
-
   private final Input input;
   private final AudioSocket socket = new AudioSocket();
   private final FfmpegProcess process;
@@ -77,8 +72,6 @@ final class Decoder implements AutoCloseable {
   private long maxPauseUs;
   private long waitedNs;
   private long frameWaitNs;
-  private long idleTimeoutNs;
-  private @Nullable IdleAction idleAction;
   private final TrackMonitor tracks;
   private long earliestTimestampUs = Long.MAX_VALUE;
   private volatile long decodedUs;
@@ -121,15 +114,6 @@ final class Decoder implements AutoCloseable {
   /** Extends the input's stall timeout by the time for which a healthy source may send nothing. */
   void setMaxPause(long pauseUs) {
     maxPauseUs = pauseUs;
-  }
-
-  /**
-   * Runs {@code action} once if the next {@link #readFrame} waits for {@code timeoutUs}, unless
-   * that is 0.
-   */
-  void setIdleAction(long timeoutUs, IdleAction action) {
-    idleTimeoutNs = 1000 * timeoutUs;
-    idleAction = timeoutUs == 0 ? null : action;
   }
 
   /** Returns the input's stream if its URL is {@code pipe:0}. */
@@ -252,16 +236,7 @@ final class Decoder implements AutoCloseable {
         Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
     long startNs = System.nanoTime();
     try {
-      IdleAction action = idleAction;
-      if (action != null && idleTimeoutNs - frameWaitNs < limit.toNanos() - waitedNs) {
-        try {
-          return events.takeItem(idleTimeoutNs - frameWaitNs);
-        } catch (TimeoutException idle) {
-          idleAction = null;
-          action.runAction();
-        }
-      }
-      return events.takeItem(limit.toNanos() - waitedNs - (System.nanoTime() - startNs));
+      return events.takeItem(limit.toNanos() - waitedNs);
     } catch (TimeoutException e) {
       throw new InvalidVideoException(
           input.name() + " sent no picture for " + limit.toMillis() / 1000.0 + " s");
@@ -341,7 +316,8 @@ final class Decoder implements AutoCloseable {
       LOGGER
           .atWarn()
           .addKeyValue("input", input.name())
-          .log("refused a sender with another passphrase; in a URL, + is a space and %2B a plus");
+          .log(
+              "refused a sender with another passphrase; this URL is percent-decoded, and + is a space");
     }
   }
 

@@ -161,7 +161,10 @@ final class Pipeline implements AutoCloseable {
 
   private void copyFrames() throws IOException {
     Decoder.Frame frame = decoder.readFrame();
-    FragmentTracker fragments = new FragmentTracker(decoder.getSource().getFragmentUs());
+    SourceDescription source = decoder.getSource();
+    FragmentTracker fragments =
+        new FragmentTracker(
+            source.getFragmentUs(), source.videoCount() + source.audioIndexes().size());
     boolean fragmented = input.live() && decoder.getSource().mp4();
     if (fragmented) {
       synchroniser.expectFragments(fragments);
@@ -178,7 +181,6 @@ final class Pipeline implements AutoCloseable {
       latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
       synchroniser.setAudioAge(hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
       handleWait(frame.waitedUs());
-      fragments.addWait(frame.waitedUs());
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
         continue;
       }
@@ -203,10 +205,6 @@ final class Pipeline implements AutoCloseable {
         fragments.addHeader();
       }
       decoder.setMaxPause(fragmented ? fragments.getMaxPauseUs() : 0);
-      // A feed's pieces may end anywhere, and its accepted sound must be saved.
-      if (input.stallTimeout() != null && hasFragmentedAudio() && !decoder.isFinite()) {
-        decoder.setIdleAction(fragments.getSoundTimeoutUs(), synchroniser::expireSound);
-      }
     }
   }
 

@@ -106,7 +106,7 @@ final class Synchroniser {
       fragments.addAudio(
           started == null || timestampUs == DecoderLog.NO_TIMESTAMP
               ? 0
-              : started.timeline().getLatestTimestampUs() - timestampUs);
+              : Math.abs(timestampUs - started.timeline().getLatestTimestampUs()));
     }
     boolean waiting = audio.hasPendingAudio();
     audio.addAudio(timestampUs, samples, started == null ? null : started.timeline());
@@ -139,20 +139,6 @@ final class Synchroniser {
       started.pictures().writePicture(picture);
     }
     previousPicture = picture;
-  }
-
-  /**
-   * Replaces the missing sound of the pictures so far; see {@link
-   * FragmentTracker#getSoundTimeoutUs}.
-   */
-  void expireSound() throws IOException {
-    Output started = output;
-    if (fragments != null && started != null && previousPicture != null) {
-      fragments.expireSound();
-      audio.setSoundRecent(false);
-      audio.writeAudio(started.timeline(), started.audio());
-      started.audio().flush();
-    }
   }
 
   /** Cuts a picture's time out of both tracks. Returns whether the previous picture was kept. */

@@ -2,6 +2,7 @@ package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,7 +16,7 @@ class FragmentTrackerTest {
     "30000,30000"
   })
   void allowsALongPauseUnlessTheFragmentsAreAlike(String durationsMs, long expectedPauseMs) {
-    FragmentTracker tracker = new FragmentTracker(0);
+    FragmentTracker tracker = new FragmentTracker(0, 2);
     long endUs = 0;
 
     for (String durationMs : durationsMs.split(" ", -1)) {
@@ -27,28 +28,17 @@ class FragmentTrackerTest {
     assertThat(tracker.getMaxPauseUs()).isEqualTo(1000 * expectedPauseMs);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0,200", "600,800"})
-  void awaitsSeparateSoundOnlyBrieflyAfterACompleteFragment(long soundWaitMs, long expectedMs) {
-    FragmentTracker tracker = new FragmentTracker(0);
-    for (int second = 1; second <= 3; second++) {
-      tracker.addHeader();
-      tracker.addPicture(second * 1_000_000L - 200_000);
-      tracker.addHeader();
-      tracker.addPicture(second * 1_000_000L);
-      tracker.addWait(1000 * soundWaitMs);
-      tracker.addAudio(1_000_000);
-    }
+  @Test
+  void awaitsTheSoundOfALongFragmentAfterAShortOneWhoseHeadersWereAdjacent() {
+    FragmentTracker tracker = new FragmentTracker(0, 2);
     tracker.addHeader();
-    tracker.addPicture(3_600_000);
-    assertThat(tracker.getSoundTimeoutUs()).as("within a fragment").isZero();
+    tracker.addHeader();
+    tracker.addPicture(200_000);
+    tracker.addAudio(200_000);
+    tracker.addPicture(500_000);
+    tracker.addHeader();
+    tracker.addPicture(3_500_000);
 
-    for (long endUs = 4_000_000; endUs <= 6_000_000; endUs += 1_000_000) {
-      tracker.addPicture(endUs);
-      assertThat(tracker.getSoundTimeoutUs()).isEqualTo(1000 * expectedMs);
-      tracker.expireSound();
-      assertThat(tracker.getSoundDelayUs()).isEqualTo(150_000);
-      tracker.addHeader();
-    }
+    assertThat(tracker.getSoundDelayUs()).isGreaterThan(3_000_000);
   }
 }

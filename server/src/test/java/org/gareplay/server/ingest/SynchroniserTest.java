@@ -35,6 +35,7 @@ class SynchroniserTest {
   private boolean fragmented;
   private long firstFragmentUs;
   private boolean separateFragments;
+  private int trackCount = 2;
   private boolean batched;
   private long audioAgeUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
@@ -138,6 +139,18 @@ class SynchroniserTest {
   }
 
   @Test
+  void keepsSeparateSoundBesideAnUnselectedTrack() throws IOException {
+    fragmented = true;
+    separateFragments = true;
+    trackCount = 3;
+    picturesPerAudioPacket = 15;
+    playSource();
+    for (long timeMs = 0; timeMs < 28_000; timeMs += 20) {
+      assertSoundInSync(timeMs, 15);
+    }
+  }
+
+  @Test
   void waitsForTheAudioThreadDuringABurst() throws IOException {
     audioAgeUs = 0;
     picturesPerAudioPacket = 30;
@@ -192,7 +205,7 @@ class SynchroniserTest {
     Synchroniser synchroniser = new Synchroniser(/* live= */ true);
     synchroniser.startOutput(
         30, picture -> pictureIndices.add(ByteBuffer.wrap(picture).getInt()), audio);
-    FragmentTracker fragments = new FragmentTracker(firstFragmentUs);
+    FragmentTracker fragments = new FragmentTracker(firstFragmentUs, trackCount);
     if (fragmented) {
       synchroniser.expectFragments(fragments);
     }
@@ -214,7 +227,7 @@ class SynchroniserTest {
         sampleCount += SAMPLES_PER_BLOCK;
       }
       if (fragmentStart) {
-        fragments.addHeader();
+        IntStream.range(1, trackCount).forEach(track -> fragments.addHeader());
         long lastUs = (index + picturesPerAudioPacket) * SECOND_US / 30 - 1;
         if (!separateFragments && (audioPresent.test(nowUs) || audioPresent.test(lastUs))) {
           fragments.addHeader();

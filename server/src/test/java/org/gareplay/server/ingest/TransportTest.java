@@ -70,6 +70,8 @@ class TransportTest {
         "TCP|0|matroska -live 1",
         "TCP|0|" + UNEVEN_FRAGMENTS,
         "TCP|0|mp4 -movflags empty_moov+frag_keyframe+separate_moof",
+        "TCP|0|mp4 -map 0 -map 1 -map 1 -g 90 -movflags empty_moov+frag_keyframe+separate_moof",
+        "TCP|0|" + UNEVEN_FRAGMENTS + "+separate_moof",
         "SRT|0|mpegts",
         "SRT|2|mpegts",
         "UDP|0|mpegts",
