@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the relaying that need the channel's and the tower's models. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -146,8 +145,6 @@ class RelayFaultTest extends SimulationFixture {
 
   /** As in a ground of 100,000 seats, each head has one frame in a cycle of about 500 ms. */
   @Test
-  @ExpectedToFail(
-      "A frame often waits for its turn until the neighbours have delivered its segment")
   void headsThatCrashOnAnOvercrowdedChannel_areReplacedWithinOneSecond() throws IOException {
     runSampledScenario(
         readScenario(

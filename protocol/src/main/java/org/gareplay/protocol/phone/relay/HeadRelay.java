@@ -106,9 +106,9 @@ public final class HeadRelay {
     return symbols.takeSentFrameCount();
   }
 
-  /** Sends the next video at once, out of turn. */
-  public void startBurst() {
-    transmitter.onAppointed();
+  /** Sends the next video at once, out of turn: half a turn, or {@code minFrameCount} if more. */
+  public void startBurst(int minFrameCount) {
+    transmitter.startBurst(minFrameCount);
   }
 
   /** Starts or updates the duty. Each turn begins {@code shiftUs} late. */
@@ -207,12 +207,12 @@ public final class HeadRelay {
   }
 
   /** Queues frames that the head recodes from what it holds, without a stripe from the edge. */
-  public void addRecodingQuota(GenerationState generation, int frameCount) {
+  public void addRecodingQuota(GenerationState generation, int frameCount, boolean live) {
     long timeUs = clock.getTowerTimeUs(timer.getNowUs());
     symbols.addStripe(
         generation,
         new DownlinkMessage.Stripe(
-            generation.info.id(), timeUs, false, frameCount, Collections.emptyList()));
+            generation.info.id(), timeUs, live, frameCount, Collections.emptyList()));
   }
 
   public void onRecordDelivery(DownlinkMessage.RecordDelivery delivery) {

@@ -36,7 +36,9 @@ final class HeadTransmitter {
   private double probeCredit;
   private RateStep lastProbe;
 
-  private boolean firstFramePending;
+
+  /** The least size of the pending burst, or 0 if there is none. */
+  private int burstFrameCount;
 
   HeadTransmitter(
       LocalTimer timer,
@@ -60,22 +62,19 @@ final class HeadTransmitter {
   }
 
   /** Lets half a turn of video go out at once: a failover cannot wait for a long cycle. */
-  void onAppointed() {
-    firstFramePending = true;
+  void startBurst(int minFrameCount) {
+    burstFrameCount = Math.max(burstFrameCount, minFrameCount);
   }
 
   void transmitFrames(ClusterSchedule schedule, boolean active) {
     int intervalUs =
         AirtimePlan.getTransmissionUs(
             sender.getProfile(), schedule.rate(), AirtimePlan.SYMBOL_BYTES);
-    if (firstFramePending && symbols.hasWork()) {
-      firstFramePending = false;
-      for (int sentUs = 0;
-          sentUs
-                  <= Math.max(
-                      intervalUs / sender.getProfile().getAggregation(), schedule.getTurnUs() / 2)
-              && symbols.hasWork();
-          sentUs += intervalUs) {
+    if (burstFrameCount > 0 && symbols.hasWork()) {
+      int frameUs = intervalUs / sender.getProfile().getAggregation();
+      int lastStartUs = Math.max((burstFrameCount - 1) * frameUs, schedule.getTurnUs() / 2);
+      burstFrameCount = 0;
+      for (int sentUs = 0; sentUs <= lastStartUs && symbols.hasWork(); sentUs += intervalUs) {
         sendAggregate(schedule, active);
       }
     }

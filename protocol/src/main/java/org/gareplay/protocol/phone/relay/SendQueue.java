@@ -57,9 +57,6 @@ final class SendQueue {
    */
   private static final int INTERLEAVED_SYMBOL_COUNT = 4 * GenerationInfo.MAX_SYMBOL_COUNT;
 
-  /** A head recodes an incomplete generation while it holds this many symbols per recoded one. */
-  private static final double HELD_PER_RECODED_COUNT = 3;
-
   private final LocalTimer timer;
   private final Locality locality;
   private final ProtocolClock clock;
@@ -303,7 +300,7 @@ final class SendQueue {
       return generation.proactiveAtUs + locality.getSymbolGapUs();
     }
     int heldCount = generation.buffer == null ? 0 : generation.buffer.getHeldCount();
-    if (generation.complete || HELD_PER_RECODED_COUNT * generation.recodedCount < heldCount) {
+    if (generation.canRecode(1)) {
       return Times.NEVER_US;
     }
     return (heldCount == 0 ? timer.getNowUs() : generation.progressAtUs)

@@ -43,6 +43,7 @@ public final class HeadRole {
   private final PeerMonitor peers = new PeerMonitor();
   private final LeaseWatcher watcher;
   private final ShareRecoder recoder;
+  private final StartBurst startBurst;
   private Duty duty = Duty.MEMBER;
 
   /** Null exactly for a member. */
@@ -91,6 +92,7 @@ public final class HeadRole {
     this.relay = relay;
     watcher = new LeaseWatcher(timer, random, sender, edge);
     recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
+    startBurst = new StartBurst(timer, clock, cache, receiver, relay);
   }
 
   public boolean isOnlyHead() {
@@ -143,6 +145,7 @@ public final class HeadRole {
       successorFrameCount = 0;
       recoder.setRunning(false);
       burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
+      startBurst.onTermStarted(assignment.schedule().getCycleUs());
     }
   }
 
@@ -292,11 +295,12 @@ public final class HeadRole {
     if (isActive() && current != null) {
       if (nowUs >= burstDueUs) {
         burstDueUs = Times.FOREVER_US;
-        relay.startBurst();
+        relay.startBurst(2);
         recoder.setRunning(true);
       } else if (nowUs - edge.getHeardAtUs() > SILENCE_US) {
         recoder.setRunning(true);
       }
+      startBurst.sendDueFrames();
       recoder.queueFrames(current, edge.getRoundTrip().getMinimumUs() / 2);
       relay.onHeartbeatSent(nowUs);
     }

@@ -103,7 +103,7 @@ final class ShareRecoder {
       if (count > 0 && (generation.complete || !receiver.isQuarantined())) {
         creditFrameCount -= count * frameCost;
         frameCounts.merge(generation, count, Integer::sum);
-        relay.addRecodingQuota(generation, count);
+        relay.addRecodingQuota(generation, count, false);
       }
     }
   }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one phone knows and holds of one authenticated generation. */
 public final class GenerationState {
+  /** A head recodes an incomplete generation while it holds this many symbols per recoded one. */
+  private static final int HELD_PER_RECODED_COUNT = 3;
+
   public final GenerationInfo info;
   public final SegmentState segment;
   final long id;
@@ -95,6 +98,12 @@ public final class GenerationState {
     } else {
       memberFrameCount++;
     }
+  }
+
+  /** Returns whether enough is held for {@code frameCount} further recoded frames. */
+  public boolean canRecode(int frameCount) {
+    int heldCount = buffer == null ? 0 : buffer.getHeldCount();
+    return complete || HELD_PER_RECODED_COUNT * (recodedCount + frameCount - 1) < heldCount;
   }
 
   /** Returns whether so little is missing that feedback, not a replay request, asks for it. */
