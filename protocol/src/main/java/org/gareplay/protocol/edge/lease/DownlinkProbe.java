@@ -12,7 +12,7 @@ import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Distinguishes slow links from a congested sector when most heads of a cluster lag. A standby is
+ * Distinguishes slow links from a congested sector when heads of a cluster lag. A standby is
  * sent as many bytes as a head has queued. A congested sector serves both at the same rate, so a
  * standby that finishes much sooner shows that the head's own link is the bottleneck.
  */
@@ -85,11 +85,16 @@ final class DownlinkProbe {
           });
       slowHeads.forEach(queuedBytesByHead::remove);
       intervalUs = slowHeads.isEmpty() ? intervalUs : 0;
-    } else if (nowUs - endedAtUs >= intervalUs
-        && Head.areMostQueued(Head.listUnblocked(heads), MIN_LAG_US)) {
+    } else if (nowUs - endedAtUs >= intervalUs && isProbeNeeded()) {
       startProbe(nowUs);
     }
     return slowHeads;
+  }
+
+  private boolean isProbeNeeded() {
+    return Head.areMostQueued(Head.listUnblocked(heads), MIN_LAG_US)
+        || heads.stream()
+            .anyMatch(head -> head.hasBlockedDownlink(heads, LeaseMonitor.MAX_QUEUE_DELAY_US));
   }
 
   private boolean isSlow(Head head, long queuedBytes) {

@@ -268,7 +268,8 @@ final class LeaseMonitor {
         (debtorCount == 1 || hasDeliveringPeer || persistent)
             && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
             && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
-    if (slow || withholding || head.hasBlockedDownlink(heads, LIMIT_US)) {
+    // A peer without a queue may only have been sent little, so a shorter lag needs a probe.
+    if (slow || withholding || head.hasBlockedDownlink(heads, 3 * LIMIT_US)) {
       return Fault.NOT_DELIVERING;
     }
     return accuserCount >= Math.max(1, Math.min(2, heads.size() - 1)) ? Fault.POLLUTING : null;
