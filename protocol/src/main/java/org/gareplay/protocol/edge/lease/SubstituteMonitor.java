@@ -165,7 +165,8 @@ final class SubstituteMonitor {
                 || heads.stream()
                     .anyMatch(
                         head ->
-                            isBetween(
+                            monitor.isUnheard(head.candidate)
+                                && isBetween(
                                 head.candidate.getWitnessedAtUs(), firstFrameUs, lastFrameUs)));
     return receiveFault || transmitFault;
   }
