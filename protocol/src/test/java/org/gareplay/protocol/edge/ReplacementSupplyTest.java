@@ -58,6 +58,20 @@ class ReplacementSupplyTest {
   }
 
   @Test
+  void shouldNotTakeOverBecauseAFormerHolderReportsNoReceiver() {
+    for (int count = 0; count < 10; count++) {
+      network.addViewer();
+    }
+    network.phones.forEach(phone -> phone.setTowerDelayUs(150_000));
+    network.streamSegments(3);
+    network.listHeads().stream().skip(1).forEach(head -> head.receiveFilter = frame -> false);
+    network.streamSegments(1);
+
+    assertThat(edge.getCounter("head_failures_radio")).isEqualTo(4);
+    assertThat(edge.getCounter("head_takeovers")).isZero();
+  }
+
+  @Test
   void shouldKeepHeadThroughLossBurstOfAnObservedLength() {
     addLongLossBurst();
     heads.get(0).receiveFilter = frame -> false;

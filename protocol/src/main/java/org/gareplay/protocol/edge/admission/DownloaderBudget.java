@@ -101,6 +101,14 @@ public final class DownloaderBudget {
   }
 
   /**
+   * Like {@link #canAdmitWithMargin}, for a head that has not reported yet. It leaves the reserve,
+   * because it may be dead.
+   */
+  public boolean canAdmitAppointee(int phoneId) {
+    return holdsSlot(phoneId) || fitsBesideFirstHeads(phoneId, getOptionalLimit(limit));
+  }
+
+  /**
    * Returns whether the phone may download in place of a failed head. The reduced limit allows for
    * downloads that continue beside another edge's, which a failed head's do not.
    *

@@ -40,7 +40,8 @@ final class AssignmentSender {
     List<Integer> standbyIds = new ArrayList<>();
     long roundTripUs = 0;
     for (Candidate standby : pool.standbys) {
-      if (standbyIds.size() < HeadAssignment.MAX_STANDBY_COUNT) {
+      // The successor of an unlisted head starts at once, as after a loss.
+      if (standbyIds.size() < HeadAssignment.MAX_STANDBY_COUNT && !standby.isFaulty()) {
         standbyIds.add(standby.session.phoneId);
         roundTripUs = Math.max(roundTripUs, standby.session.roundTrip.getSmoothedUs());
       }

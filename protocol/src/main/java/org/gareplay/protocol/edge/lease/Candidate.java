@@ -185,6 +185,7 @@ final class Candidate {
     long lagUs = session.getHeardAtUs() - Math.max(dutySinceUs, session.getConfirmedAtUs());
     return isReceiving()
         && !isDismissalPending()
+        && session.getConfirmedAtUs() >= session.getStatusRequestedAtUs()
         && lagUs - session.roundTrip.getMinimumUs() < LeaseMonitor.MAX_QUEUE_DELAY_US;
   }
 

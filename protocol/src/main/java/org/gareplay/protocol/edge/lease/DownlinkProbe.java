@@ -12,9 +12,9 @@ import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Distinguishes slow links from a congested sector when heads of a cluster lag. A standby is
- * sent as many bytes as a head has queued. A congested sector serves both at the same rate, so a
- * standby that finishes much sooner shows that the head's own link is the bottleneck.
+ * Distinguishes slow links from a congested sector when heads of a cluster lag. A standby is sent
+ * as many bytes as a head has queued. A congested sector serves both at the same rate, so a standby
+ * that finishes much sooner shows that the head's own link is the bottleneck.
  */
 final class DownlinkProbe {
   /** The lag at which the edge begins to assume a congested sector. */

@@ -233,6 +233,6 @@ final class LeaseTable {
         && (downloaders.canAdmitReplacement(lease.getHolderId(), lease.getState() == State.ACTIVE)
             || (lease.getState() == State.ACTIVE
                 ? downloaders.canAdmitWithMargin(lease.getHolderId())
-                : downloaders.canAdmitOptional(lease.getHolderId())));
+                : downloaders.canAdmitAppointee(lease.getHolderId())));
   }
 }

@@ -167,7 +167,7 @@ final class SubstituteMonitor {
                         head ->
                             monitor.isUnheard(head.candidate)
                                 && isBetween(
-                                head.candidate.getWitnessedAtUs(), firstFrameUs, lastFrameUs)));
+                                    head.candidate.getWitnessedAtUs(), firstFrameUs, lastFrameUs)));
     return receiveFault || transmitFault;
   }
 

@@ -36,7 +36,6 @@ final class HeadTransmitter {
   private double probeCredit;
   private RateStep lastProbe;
 
-
   /** The least size of the pending burst, or 0 if there is none. */
   private int burstFrameCount;
 

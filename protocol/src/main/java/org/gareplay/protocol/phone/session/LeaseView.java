@@ -69,6 +69,9 @@ final class LeaseView {
   /** Notes the report of a phone that transmits here, and last received {@code silenceUs} ago. */
   void onReport(int senderId, long timeUs, long silenceUs, boolean impaired) {
     long reportedUs = timeUs - silenceUs;
+    if (impaired && senderId != holderId && senderId != deputyId && reportedUs < assignedAtUs) {
+      return; // A former holder's fault says nothing about its successor.
+    }
     // The holder knows best, unless a deputy has taken over since.
     if (senderId == holderId && impaired && receivingAtUs < reportedUs + OVERDUE_US) {
       receivingAtUs = reportedUs;

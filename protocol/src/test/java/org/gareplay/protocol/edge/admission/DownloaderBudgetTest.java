@@ -96,6 +96,14 @@ class DownloaderBudgetTest {
   }
 
   @Test
+  void shouldAdmitAppointeeWhileClusterIsUnsettled() {
+    budget.setLimits(5, 0);
+
+    assertThat(budget.canAdmitOptional(OTHER_ID)).isFalse();
+    assertThat(budget.canAdmitAppointee(OTHER_ID)).isTrue();
+  }
+
+  @Test
   void shouldAdmitReplacementBesideDownloadOfFailedHead() {
     budget.setTotalLimit(3);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
