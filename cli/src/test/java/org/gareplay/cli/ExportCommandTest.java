@@ -154,6 +154,18 @@ class ExportCommandTest {
   }
 
   @Test
+  void shouldNameALostFileAsTheCauseOfAClipsFailure() throws Exception {
+    Path lostFile = listSegmentFiles().get(4);
+    Path movedFile = Files.move(lostFile, outputDirectory.resolve("segment"));
+    Result result = deployment.runCommand("export", "--clip=goal", outputDirectory + "/goal.mp4");
+    Files.move(movedFile, lostFile);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).containsAnyOf("no intact file", "lacks a segment's file");
+    assertThat(outputDirectory).isEmptyDirectory();
+  }
+
+  @Test
   void shouldListThePublishersTitle() {
     assertThat(deployment.runCommand("stream", "list").output()).contains("Main camera");
   }

@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.net.SocketException;
-import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.transport.Failures;
@@ -170,11 +167,30 @@ public final class OriginApiClient {
   void downloadBody(String path, OutputStream output) throws IOException {
     HttpURLConnection connection = callReplicas(path, REQUEST_TIMEOUT_MS, request -> {});
     try (InputStream body = connection.getInputStream()) {
+      long byteCount = 0;
+      for (byte[] bytes = readChunk(body, path); bytes.length > 0; bytes = readChunk(body, path)) {
+        output.write(bytes);
+        byteCount += bytes.length;
+      }
       // The JDK reports a truncated body only if it is chunked.
-      if (body.transferTo(output) < connection.getContentLengthLong()) {
-        throw new EOFException("the response to GET " + path + " is incomplete");
+      if (byteCount < connection.getContentLengthLong()) {
+        throw createTruncationError(path, "end of stream");
       }
     }
+  }
+
+  private static byte[] readChunk(InputStream body, String path) throws EOFException {
+    try {
+      return body.readNBytes(1 << 16);
+    } catch (IOException e) {
+      throw createTruncationError(path, Failures.describeFailure(e));
+    }
+  }
+
+  private static EOFException createTruncationError(String path, String cause) {
+    return new EOFException(
+        "the response to GET %s is incomplete (%s): the replica has failed, or lacks a segment's file; see 'gareplay status'"
+            .formatted(path, cause));
   }
 
   /** Like {@link #downloadBody}, but also survives a replica that fails during its response. */
@@ -182,7 +198,7 @@ public final class OriginApiClient {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       downloadBody(path, output);
-    } catch (EOFException | SocketException | SocketTimeoutException | SSLException e) {
+    } catch (EOFException e) {
       Collections.rotate(replicas, -1);
       output.reset();
       downloadBody(path, output);

@@ -102,18 +102,26 @@ public record StoredLog(
     }
   }
 
-  /** Returns whether the log has lost a record that had been durable. */
+  /**
+   * Returns whether the log has lost a record that had been durable, and no peer has replaced it.
+   */
   public static boolean isDamaged(ReadOnlyDisk disk) {
     LogReader reader = new LogReader(disk, FILE_NAME);
     long validBytes = 0;
+    boolean trusted = false;
     LogReader.LogRecord record;
     while ((record = reader.readNextRecord()) != null) {
       if (record.durableBytes() > validBytes) {
         return true;
       }
+      if (record.type() == LogReader.STATE_RECORD) {
+        trusted = LogReader.State.readFrom(record.fields()).trusted();
+      }
       validBytes += record.offset() == validBytes ? record.frameBytes() : 0;
     }
-    return reader.getUnreadableEnd() > 0 || (validBytes == 0 && LogStore.hasSegmentFiles(disk));
+    return reader.getUnreadableEnd() > 0
+        || (!trusted
+            && (LogStore.hasSegmentFiles(disk) || DamagedLog.listLogFiles(disk).size() > 1));
   }
 
   /** Returns a function from a blob to the name of its intact file, or null. It needs no log. */

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,8 +21,14 @@ import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.origin.CarriedAccess;
+import org.gareplay.server.replication.ReplicaConfig;
+import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.replication.ReplicatedLog;
+import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.storage.FileDisk;
 import org.gareplay.server.storage.ReadOnlyDisk;
+import org.gareplay.server.storage.SyncQueue;
 import org.gareplay.server.transport.KeyDirectory;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,6 +204,26 @@ class BackupTest {
     Arrays.fill(bytes, endIntact ? 100 : 0, endIntact ? fixtureBytes : bytes.length, (byte) 0);
     Files.write(log, bytes);
 
+    assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(data)).keyRetired()).isTrue();
+  }
+
+  @Test
+  void shouldRetireTheSigningKeyIfAQuarantinedLogWasNeverReplaced() throws Exception {
+    Path log = data.resolve("log");
+    Files.write(log, new byte[(int) Files.size(log)]);
+    try (FileDisk disk = new FileDisk(data)) {
+      // The replica quarantines its log, and then waits for its peers.
+      var unused =
+          new ReplicatedLog(
+              new ReplicaContext(
+                  new ReplicaConfig(1, 3, StartMode.NORMAL),
+                  disk,
+                  new SyncQueue(disk, () -> {}),
+                  (replicaId, message) -> {},
+                  new SplittableRandom(0)));
+    }
+
+    assertThat(data.resolve("log.damaged")).exists();
     assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(data)).keyRetired()).isTrue();
   }
 
