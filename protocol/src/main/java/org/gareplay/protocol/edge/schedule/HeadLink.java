@@ -21,6 +21,9 @@ final class HeadLink {
   /** Beyond the jitter of a link, for which its round trip stands, this much lag is a queue. */
   private static final long MAX_QUEUE_US = 300_000;
 
+  /** Records take up to a tenth of a slow downlink, and its measured rate errs by as much. */
+  private static final double DRAINING_FACTOR = 1.3;
+
   /** A new head gets its share for this long, even where others could send sooner. */
   private static final long START_US = 3 * FailoverBudget.LIMIT_US / 2;
 
@@ -173,6 +176,14 @@ final class HeadLink {
   double getFreeBytes(long nowUs, long horizonUs, double typicalKbps) {
     long freeUs = nowUs + horizonUs - Math.max(nowUs, downlinkFreeAtUs);
     return freeUs > 0 ? freeUs * getKbps(typicalKbps) / 8000 : 0;
+  }
+
+  /**
+   * Returns by how much saved video overbooks the downlink. It fills the link, and records are not
+   * booked, so a queue would otherwise grow until live video is withheld.
+   */
+  double getReplayBookingFactor(long nowUs) {
+    return head.getQueueDelayUs(nowUs) > MAX_QUEUE_US / 2 ? DRAINING_FACTOR : 1;
   }
 
   /** Returns whether its downlink will have carried all bookings within {@code horizonUs}. */
