@@ -309,7 +309,7 @@ public final class Phone implements PhoneNode {
 
   private void onDataFrame(Frame frame, FrameBody.Data data, float snrDb) {
     GenerationState generation = receiver.onDataFrame(frame, data);
-    relay.onDataFrame(frame);
+    relay.onDataFrame(frame, generation);
     survey.onDataFrame(frame, snrDb);
     if (generation != null) {
       heads.onDataFrame(generation, frame.fromHead());

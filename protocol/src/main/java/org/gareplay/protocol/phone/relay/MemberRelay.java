@@ -89,6 +89,7 @@ public final class MemberRelay {
   private long namedAtUs = Times.NEVER_US;
   private long waitingSinceUs;
   private long memberHeardAtUs = Times.NEVER_US;
+  private long savedVideoHeardAtUs = Times.NEVER_US;
   private long headHeardAtUs = Times.NEVER_US;
 
   private long channelBusyAtUs = Times.NEVER_US;
@@ -197,13 +198,17 @@ public final class MemberRelay {
     namedAtUs = timer.getNowUs();
     waitingSinceUs = symbols.hasWork() ? waitingSinceUs : timer.getNowUs();
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
-    // Saved video waits while other members transmit: anyone can name any number of members.
-    boolean othersRelaying = timer.getNowUs() - memberHeardAtUs < locality.getRepairTimeoutUs();
+    // Saved video waits while other members transmit: anyone can name any number of members. A
+    // roomy channel has room for it beside their live video, which never ends.
+    long othersHeardAtUs = ladder.isChannelRoomy() ? savedVideoHeardAtUs : memberHeardAtUs;
+    boolean othersRelaying = timer.getNowUs() - othersHeardAtUs < locality.getRepairTimeoutUs();
+    int allowedSavedCount = othersRelaying || symbols.hasWork() ? 0 : GenerationInfo.MAX_SYMBOL_COUNT;
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = findServable(deficit);
       if (generation != null
           && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
-              || (!othersRelaying && !symbols.hasWork()))) {
+              || allowedSavedCount > 0)) {
+        allowedSavedCount -= deficit.symbolCount();
         measureDelivery(generation, deficit.symbolCount());
         symbols.addRepair(generation, deficit.symbolCount(), feedback.stallCount());
         stallCount = Math.min(Ladder.MAX_ESCALATED_STALL_COUNT, feedback.stallCount());
@@ -266,7 +271,10 @@ public final class MemberRelay {
   }
 
   /** Notes video from a head, or from a member that this one yields to. */
-  public void onDataFrame(Frame frame) {
+  public void onDataFrame(Frame frame, @Nullable GenerationState generation) {
+    if (!frame.fromHead() && (generation == null || generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)) {
+      savedVideoHeardAtUs = timer.getNowUs();
+    }
     headHeardAtUs = frame.fromHead() ? timer.getNowUs() : headHeardAtUs;
     memberHeardAtUs = frame.fromHead() ? memberHeardAtUs : timer.getNowUs();
     if (frame.fromHead()
