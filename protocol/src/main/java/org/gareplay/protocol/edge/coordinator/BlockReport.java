@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param topUpSlotCount the block's share of the downloader slots that heads leave
  * @param remoteGroup whether it has remote phones, and the tower and the air have room to supply
  *     them
+ * @param slowRecovery whether a recovery needs more downlinks than its heads have
  * @param visitorBlocks the ticket's block of each phone from another sector that downloads here
  */
 public record BlockReport(
@@ -32,6 +33,7 @@ public record BlockReport(
     int towerKbps,
     int topUpSlotCount,
     boolean remoteGroup,
+    boolean slowRecovery,
     List<Integer> visitorBlocks,
     List<Sample> samples) {
   private static final int MAX_PHONE_COUNT = 0xffff;
@@ -98,6 +100,7 @@ public record BlockReport(
         reader.readInt32(),
         reader.readUint16(),
         reader.readBoolean(),
+        reader.readBoolean(),
         reader.readList(MAX_PHONE_COUNT, WireReader::readUint16),
         reader.readList(MAX_PHONE_COUNT, Sample::readFrom));
   }
@@ -118,6 +121,7 @@ public record BlockReport(
         .writeInt32(report.towerKbps)
         .writeInt16(report.topUpSlotCount)
         .writeBoolean(report.remoteGroup)
+        .writeBoolean(report.slowRecovery)
         .writeList(report.visitorBlocks, WireWriter::writeInt16)
         .writeList(report.samples, Sample::writeTo);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.airtime.AirtimePlan;
@@ -138,6 +139,11 @@ final class VenuePlanner {
 
     Map<Integer, List<Integer>> slotsByBlock = new HashMap<>();
     plan = assignSlots(nowUs, zone, plan, blockIds, slotsByBlock);
+    Set<Integer> slowBlockIds =
+        reports.stream()
+            .filter(BlockReport::slowRecovery)
+            .map(BlockReport::block)
+            .collect(Collectors.toSet());
     List<ZoneSchedule.Block> blocks = new ArrayList<>();
     for (int block : blockIds) {
       blocks.add(
@@ -146,6 +152,7 @@ final class VenuePlanner {
               topology.isOccupied(nowUs, block),
               topology.getPhoneCount(block),
               topology.getAbsentCount(block),
+              slowBlockIds.contains(block),
               Objects.requireNonNull(slotsByBlock.get(block)),
               topology.getRelayedMask(nowUs, block, blockIds, plan.reuseDistanceM())));
     }

@@ -28,6 +28,7 @@ public record ZoneSchedule(
    * @param phoneCount its recent highest number of phones
    * @param absentCount its recent highest number of ticket holders that download at another
    *     sector's edge
+   * @param slowRecovery see {@link BlockReport#slowRecovery}
    * @param slots ascending
    * @param relayedMask the streams that are watched in range; bit {@code i} is rank {@code i}
    */
@@ -36,6 +37,7 @@ public record ZoneSchedule(
       boolean occupied,
       int phoneCount,
       int absentCount,
+      boolean slowRecovery,
       List<Integer> slots,
       int relayedMask) {}
 
@@ -73,6 +75,7 @@ public record ZoneSchedule(
                     in.readBoolean(),
                     in.readUint16(),
                     in.readUint16(),
+                    in.readBoolean(),
                     in.readList(VenueMap.MAX_BLOCK_COUNT, WireReader::readUint16),
                     in.readUint16())),
         Delivery.readFrom(reader),
@@ -91,6 +94,7 @@ public record ZoneSchedule(
                     .writeBoolean(block.occupied)
                     .writeInt16(block.phoneCount)
                     .writeInt16(block.absentCount)
+                    .writeBoolean(block.slowRecovery)
                     .writeList(block.slots, WireWriter::writeInt16)
                     .writeInt16(block.relayedMask));
     return load.writeTo(controller.writeTo(delivery.writeTo(writer)));

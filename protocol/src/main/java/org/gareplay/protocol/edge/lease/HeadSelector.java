@@ -413,9 +413,17 @@ final class HeadSelector {
 
   /** Hands the worst head's lease to a clearly better standby, or drops it if it is surplus. */
   private void rotateHead(long nowUs, int targetCount) {
+    boolean surplus = table.heads.size() > targetCount;
+    // The head that a surplus leaves must be one that has a downloader slot.
+    boolean keepsSupplied = surplus && table.heads.stream().anyMatch(head -> !head.supplied);
     Lease lease =
         table.leases.stream()
             .filter(other -> other.getState() == State.ACTIVE && isSettled(nowUs, other))
+            .filter(
+                other ->
+                    !keepsSupplied
+                        || !other.getHolder().supplied
+                        || !other.getHolder().session.getStatus().headDutyAllowed())
             .max(
                 Comparator.comparingDouble(
                     other -> pool.getCostDb(nowUs, other.getHolder().candidate)))
@@ -426,7 +434,6 @@ final class HeadSelector {
     Head head = lease.getHolder();
     pool.requestProbe(nowUs, head.candidate);
     boolean declining = !head.session.getStatus().headDutyAllowed();
-    boolean surplus = table.heads.size() > targetCount;
     if (!declining
         && (nowUs - faultHandledAtUs < LIMIT_US
             || table.heads.stream().anyMatch(other -> isFailing(other.candidate, surplus)))) {

@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class Sector {
   private static final long SESSION_TIMEOUT_US = 30_000_000;
 
+  /**
+   * Three downlinks of 1.5 Mbit/s carry the lowest rendition live, and the top one for recovery.
+   */
+  private static final int SLOW_RECOVERY_HEAD_COUNT = 3;
+
   private final EdgeHost host;
   private final ContentCatalogue catalogue;
   private final Downlink downlink;
@@ -50,6 +55,10 @@ final class Sector {
   private final long preferredBlockCount;
   private double cautiousMbps = Double.POSITIVE_INFINITY;
   private final DownloaderShares shares;
+
+  /** The shares by phone counts alone, so that another block's recovery removes no head. */
+  private final DownloaderShares regularShares;
+
   private final BlockOwners owners;
   private long preferredClusterCount;
   private final DirectDownloads directDownloads;
@@ -95,6 +104,7 @@ final class Sector {
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
     this.scheduler = scheduler;
     shares = new DownloaderShares(blockCount);
+    regularShares = new DownloaderShares(blockCount);
     owners = new BlockOwners(config, host);
     preferredBlockCount =
         IntStream.range(0, venue.blocks().size()).filter(this::isPreferredEdge).count();
@@ -202,14 +212,15 @@ final class Sector {
 
   private void updateBudgets(long nowUs) {
     preferredClusterCount = clusters.keySet().stream().filter(this::isPreferredEdge).count();
-    shares.setPhoneCounts(nowUs, scheduler.getPhoneCounts());
+    shares.setPhoneCounts(nowUs, scheduler.getSlotWeights());
+    regularShares.setPhoneCounts(nowUs, scheduler.getPhoneCounts());
     double limit = 0;
     double settledLimit = 0;
     double totalLimit = 0;
     int unsuppliedCount = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       HeadLeases leases = entry.getValue().leases;
-      double share = getDownloaderShare(entry.getKey());
+      double share = getDownloaderShare(shares, entry.getKey());
       totalLimit += share;
       unsuppliedCount += leases.isAwaitingFirstHead() ? 1 : 0;
       limit += leases.getUsableShare(nowUs, share);
@@ -236,20 +247,45 @@ final class Sector {
     this.cautiousMbps = cautiousMbps;
     updateBudgets(nowUs);
     downloaders.expireDownloaders(nowUs);
+    Map<Integer, Integer> headCounts = planHeadCounts(nowUs);
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
-      // Half of a share stays free for replacements and direct downloads.
-      double share = getDownloaderShare(entry.getKey());
-      int headCount =
-          (int) Math.max(1, Math.min(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, share / 2));
-      // A further head adds a downlink only if it gets a slot beside one for direct downloads.
-      if (entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount)
-          && headCount + 2 <= DownloaderBudget.getOptionalLimit(share)) {
-        headCount++;
-      }
       entry.getValue().leases.setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()));
-      entry.getValue().updateHeads(nowUs, headCount);
+      entry.getValue().updateHeads(nowUs, Objects.requireNonNull(headCounts.get(entry.getKey())));
     }
     owners.sendDueReport(nowUs, clusters);
+  }
+
+  /**
+   * Returns the head count of each block. Slow recoveries share the slots that the others leave.
+   */
+  private Map<Integer, Integer> planHeadCounts(long nowUs) {
+    Map<Integer, Integer> headCounts = new HashMap<>();
+    List<Integer> slowBlocks = new ArrayList<>();
+    double freeCount = 0;
+    for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
+      int block = entry.getKey();
+      double optionalCount = DownloaderBudget.getOptionalLimit(getDownloaderShare(shares, block));
+      // Half of a share stays free for replacements and direct downloads.
+      double regularCount =
+          Math.min(
+              DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
+              getDownloaderShare(regularShares, block) / 2);
+      int headCount = (int) Math.max(1, Math.min(optionalCount, regularCount));
+      headCounts.put(block, headCount);
+      freeCount += optionalCount - headCount;
+      if (entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount)) {
+        slowBlocks.add(block);
+      }
+    }
+    // A further head adds a downlink only if it gets a slot beside one for direct downloads.
+    for (int headCount = 1; headCount < SLOW_RECOVERY_HEAD_COUNT; headCount++) {
+      for (int block : slowBlocks) {
+        if (freeCount >= 2 && headCounts.replace(block, headCount, headCount + 1)) {
+          freeCount--;
+        }
+      }
+    }
+    return headCounts;
   }
 
   void onOwnerReport(long nowUs, byte[] message) {
@@ -276,16 +312,16 @@ final class Sector {
    * of its empty blocks among its others. A block of another edge brings no more than its phones
    * here can use, because that edge may still serve the rest.
    */
-  private double getDownloaderShare(int block) {
+  private double getDownloaderShare(DownloaderShares division, int block) {
     double usableCount =
         DownloaderShares.USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
     // A phone that has enrolled in another sector may still be attached to this one.
     double slotCount = Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
     return isPreferredEdge(block)
-        ? shares.getSlotCount(
+        ? division.getSlotCount(
             block, slotCount, (double) preferredBlockCount / preferredClusterCount)
         : Math.min(
-            shares.getSlotCount(block, slotCount, 1),
+            division.getSlotCount(block, slotCount, 1),
             2.0 * Objects.requireNonNull(clusters.get(block)).leases.getSessions().size());
   }
 

@@ -30,6 +30,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +48,6 @@ public final class ClusterScheduler {
 
   /** Recovery is queued this far ahead, so that heads interleave it over many bursts of loss. */
   private static final long RECOVERY_HORIZON_US = 350_000;
-
-  /** A cluster with up to this many heads has few downloader slots, and few downlinks. */
-  private static final int MAX_FEW_HEAD_COUNT = 2;
 
   /** Replays pause while heads report this much queue beyond a cycle. */
   private static final long MAX_REPLAY_QUEUE_US = 350_000;
@@ -87,6 +85,7 @@ public final class ClusterScheduler {
   private boolean demandChanged;
   private boolean remoteGroup;
   private long furtherDownlinkUntilUs = Times.NEVER_US;
+  private int regularHeadCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
   private int topUpSlotCount;
 
   /** Null while a starting edge has no schedule. */
@@ -159,9 +158,10 @@ public final class ClusterScheduler {
         getWatchedMask(),
         links.getHearing(),
         (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
-        (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps()),
+        (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps(regularHeadCount)),
         topUpSlotCount,
         remoteGroup,
+        nowUs < furtherDownlinkUntilUs && leases.getSessions().size() > 1,
         leases.getSessions().stream()
             .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
             .map(session -> session.getStatus().ticket().block())
@@ -450,10 +450,13 @@ public final class ClusterScheduler {
   }
 
   /**
-   * Returns whether a recovery needs a head beyond {@code headCount}, because theirs are few and
-   * slow. That slot then serves all of the cluster's phones, where a direct download serves one.
+   * Returns whether a recovery needs further heads, because their downlinks are slow. A head's slot
+   * serves all of the cluster's phones, where a direct download serves one.
+   *
+   * @param regularHeadCount the heads that remain after the recovery
    */
-  public boolean needsFurtherDownlink(long nowUs, int headCount) {
+  public boolean needsFurtherDownlink(long nowUs, int regularHeadCount) {
+    this.regularHeadCount = regularHeadCount;
     boolean needed =
         nowUs < furtherDownlinkUntilUs
             || (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
@@ -463,7 +466,7 @@ public final class ClusterScheduler {
     if (needed && replays.hasRecovery(nowUs)) {
       furtherDownlinkUntilUs = nowUs + 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
     }
-    return headCount <= MAX_FEW_HEAD_COUNT && nowUs < furtherDownlinkUntilUs;
+    return nowUs < furtherDownlinkUntilUs;
   }
 
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */

@@ -79,15 +79,21 @@ final class HeadLinks {
     return typicalKbps;
   }
 
-  /** Returns the bitrate that the supplied heads can download together. */
-  double getDownlinkKbps() {
+  /**
+   * Returns the bitrate that up to {@code headCount} of the supplied heads can download together.
+   * Further heads are temporary, and a rendition that needs them would outlast them.
+   */
+  double getDownlinkKbps(int headCount) {
     List<HeadLink> current = listLinks();
     double fallbackKbps = getTypicalKbps();
+    current.removeIf(link -> !link.head.supplied);
+    // A cluster that reports 0 sets no limit, although its next head will be as slow.
     return DOWNLINK_LOAD_SHARE
         * current.stream()
-            .filter(link -> link.head.supplied)
             .mapToDouble(link -> link.getKbps(fallbackKbps))
-            .sum();
+            .average()
+            .orElse(Double.isFinite(fallbackKbps) ? fallbackKbps : 0)
+        * Math.max(1, Math.min(headCount, current.size()));
   }
 
   /** Returns the median over the heads, which one false report cannot move. */

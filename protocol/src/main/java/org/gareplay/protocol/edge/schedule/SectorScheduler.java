@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -55,6 +57,7 @@ public final class SectorScheduler implements RenditionSelector {
 
   private @Nullable VenueSchedule applied;
   private Map<Integer, Integer> phoneCounts = Collections.emptyMap();
+  private Map<Integer, Integer> slotWeights = Collections.emptyMap();
   private int absentCount;
   private long liveSequence;
 
@@ -104,6 +107,28 @@ public final class SectorScheduler implements RenditionSelector {
    */
   public Map<Integer, Integer> getPhoneCounts() {
     return phoneCounts;
+  }
+
+  /**
+   * Returns the weights by which the sector's blocks that have phones share its downloader slots. A
+   * recovery needs as many downlinks in a small block as in a large one.
+   */
+  public Map<Integer, Integer> getSlotWeights() {
+    return slotWeights;
+  }
+
+  private Map<Integer, Integer> computeSlotWeights() {
+    IntSummaryStatistics counts =
+        phoneCounts.values().stream().mapToInt(count -> count).summaryStatistics();
+    // Many small blocks must not take all slots of a large one.
+    int recoveryWeight = (int) Math.min(counts.getMax(), 2 * counts.getAverage());
+    Map<Integer, Integer> weights = new HashMap<>(phoneCounts);
+    weights.replaceAll(
+        (block, count) ->
+            Objects.requireNonNull(partsByBlock.get(block)).block().slowRecovery()
+                ? Math.max(count, recoveryWeight)
+                : count);
+    return weights;
   }
 
   /** Returns how many of the sector's ticket holders download at other sectors' edges. */
@@ -204,6 +229,7 @@ public final class SectorScheduler implements RenditionSelector {
               .map(ClusterPart::block)
               .filter(block -> block.phoneCount() > 0)
               .collect(Collectors.toMap(ZoneSchedule.Block::id, ZoneSchedule.Block::phoneCount));
+      slotWeights = computeSlotWeights();
     }
     while (!pendingEntries.isEmpty()) {
       addLiveGeneration(nowUs, pendingEntries.removeFirst());

@@ -222,7 +222,8 @@ final class Striper {
       for (HeadLink candidate : candidates) {
         candidate.updateDeficit(nowUs, link, (end - start) * symbolBytes, candidates.size());
       }
-      double factor = share.purpose() == Share.Purpose.REPLAY ? link.getReplayBookingFactor(nowUs) : 1;
+      double factor =
+          share.purpose() == Share.Purpose.REPLAY ? link.getReplayBookingFactor(nowUs) : 1;
       link.bookTransmission(
           nowUs, end - start, airtimeUs, link.getTransferUs(factor * kilobits, typicalKbps));
       startsUs[earliest] = estimateStartUs(nowUs, link, airtimeUs, kilobits, typicalKbps);

@@ -41,7 +41,9 @@ public final class SegmentFetcher {
   /** Bounds the incomplete generations that wait in memory for a downloader slot. */
   private static final int MAX_DEFERRED_BYTES = 6_000_000;
 
-  /** The part of the window that members send at once. One short segment per request is too slow. */
+  /**
+   * The part of the window that members send at once. One short segment per request is too slow.
+   */
   private static final double MEMBER_WINDOW_SHARE = 1.0 / 6;
 
   private static final int MAX_OVERHEARD_COUNT = 4 * FrameBody.ReplayRequest.MAX_PART_COUNT;
@@ -107,7 +109,10 @@ public final class SegmentFetcher {
     this.localHead = localHead;
   }
 
-  /** Returns whether {@code segment} is among the most urgent ones and the heads are not delivering it. */
+  /**
+   * Returns whether {@code segment} is among the most urgent ones and the heads are not delivering
+   * it.
+   */
   public boolean needsMembers(SegmentId segment) {
     int index = segments.indexOf(segment);
     return index >= 0

@@ -202,12 +202,12 @@ public final class MemberRelay {
     // roomy channel has room for it beside their live video, which never ends.
     long othersHeardAtUs = ladder.isChannelRoomy() ? savedVideoHeardAtUs : memberHeardAtUs;
     boolean othersRelaying = timer.getNowUs() - othersHeardAtUs < locality.getRepairTimeoutUs();
-    int allowedSavedCount = othersRelaying || symbols.hasWork() ? 0 : GenerationInfo.MAX_SYMBOL_COUNT;
+    int allowedSavedCount =
+        othersRelaying || symbols.hasWork() ? 0 : GenerationInfo.MAX_SYMBOL_COUNT;
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = findServable(deficit);
       if (generation != null
-          && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
-              || allowedSavedCount > 0)) {
+          && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY || allowedSavedCount > 0)) {
         allowedSavedCount -= deficit.symbolCount();
         measureDelivery(generation, deficit.symbolCount());
         symbols.addRepair(generation, deficit.symbolCount(), feedback.stallCount());
@@ -272,7 +272,8 @@ public final class MemberRelay {
 
   /** Notes video from a head, or from a member that this one yields to. */
   public void onDataFrame(Frame frame, @Nullable GenerationState generation) {
-    if (!frame.fromHead() && (generation == null || generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)) {
+    if (!frame.fromHead()
+        && (generation == null || generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)) {
       savedVideoHeardAtUs = timer.getNowUs();
     }
     headHeardAtUs = frame.fromHead() ? timer.getNowUs() : headHeardAtUs;

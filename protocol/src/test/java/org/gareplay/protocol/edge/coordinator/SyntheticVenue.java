@@ -164,6 +164,7 @@ public final class SyntheticVenue implements EdgeHost {
                     towerKbps.applyAsInt(block),
                     3,
                     remoteGroups.test(block),
+                    false,
                     List.of(),
                     samples.apply(block)))
         .toList();
