@@ -20,3 +20,4 @@
   `ForgedFrameTest.shouldRepairPhoneWithoutTowerLinkBesideRequestsUnderChangingAddresses` failed before. A test in `LadderTest` demanded silence beside 40 senders at seven times the budget, which is this attack; it now demands exactly the phone's share.
   Expected to fail: `RateControlTest.shouldKeepRenditionBesidePhonesThatImitateWeakOnes`, and two tests in `ForgedFrameTest`.
 - **Cost:** An honest phone whose channel worsens just as the rate falls can be left out of the quantiles for 30 s.
+  The share changed no figure of shadowed-dense.json (2 seeds), shadowed-members.json or arena-20mhz.json with 10 phones per block (1 seed each). A full bowl was not measured.

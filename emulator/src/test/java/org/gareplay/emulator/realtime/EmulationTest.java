@@ -170,6 +170,22 @@ class EmulationTest {
   }
 
   @Test
+  void phoneInItsOwnProcessRestartsWithAWipedCache() throws IOException {
+    Scenario scenario =
+        parseScenario(
+            "duration_s=6",
+            "layout.0.phones=1",
+            """
+            events=[{"at_s": 1, "duration_s": 0.5, "action": "crash", "wipe": true, "target": {}}]""");
+    try (Emulation emulation =
+        Emulation.start(scenario, new EmulationOptions(directory, 1, true, false, null))) {
+      Report report = emulation.awaitReport(timeS -> {});
+
+      assertThat(report.json().path("warnings").toString()).doesNotContain("ended unexpectedly");
+    }
+  }
+
+  @Test
   void tooManyProcessesAreRefusedBeforeAnyStarts() {
     assertThatIllegalArgumentException()
         .isThrownBy(

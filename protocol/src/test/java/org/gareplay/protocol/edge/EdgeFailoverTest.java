@@ -12,6 +12,8 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class EdgeFailoverTest {
   private final TestNetwork network = new TestNetwork();
@@ -45,6 +47,20 @@ class EdgeFailoverTest {
     assertThat(preferred.listClusters().get(0).phoneCount()).isEqualTo(12);
     assertThat(backup.listClusters().get(0).phoneCount()).isEqualTo(12);
     assertThat(backup.node.getStatus(network.getNowUs()).sectorPhoneCount()).isEqualTo(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 12"})
+  void shouldCountOnlyTheTimeoutsOfPhonesThatHaveNotMoved(boolean moved, long expectedCount) {
+    preferred.phonesConnected = false;
+    backup.phonesConnected = moved;
+    network.streamSegments(3);
+    network.phones.forEach(phone -> phone.running = false);
+
+    network.runFor(28 * SECOND_US);
+
+    assertThat(preferred.listClusters()).allMatch(cluster -> cluster.phoneCount() == 0);
+    assertThat(preferred.getCounter("sessions_timed_out")).isEqualTo(expectedCount);
   }
 
   @Test

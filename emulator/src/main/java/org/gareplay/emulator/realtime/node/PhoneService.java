@@ -161,6 +161,9 @@ final class PhoneService implements NodeService {
     int phone = setup.config().ticket().phoneId();
     Slot slot = getSlot(phone);
     crashPhone(slot);
+    if (wipe && slot.store instanceof DiskContentStore previous) {
+      previous.close(); // Releases the directory's lock.
+    }
     ContentStore store = wipe || slot.store == null ? createStore(wipe) : slot.store;
     slot.store = store;
     ProtocolPlugin protocol = ProtocolPlugins.getPlugin(setup.protocol());

@@ -58,6 +58,11 @@ final class BlockOwners {
     return nowUs - reportedAtUs[block] < TIMEOUT_US;
   }
 
+  /** Returns whether another edge has had heads for {@code block} well after {@code timeUs}. */
+  boolean wasOwnedElsewhereAfter(long timeUs, int block) {
+    return reportedAtUs[block] > timeUs + TIMEOUT_US;
+  }
+
   void sendDueReport(long nowUs, Map<Integer, Cluster> clustersByBlock) {
     List<Integer> blocks =
         clustersByBlock.entrySet().stream()

@@ -330,7 +330,9 @@ final class Sector {
     redirectTimesUs.values().removeIf(timeUs -> nowUs - timeUs > SESSION_TIMEOUT_US);
     for (Session session : listSessions()) {
       if (nowUs - session.getHeardAtUs() > SESSION_TIMEOUT_US) {
-        counters.increment("sessions_timed_out");
+        // A phone that has moved with its block could not say so over a failed path.
+        boolean moved = owners.wasOwnedElsewhereAfter(session.getHeardAtUs(), session.getStatus().block());
+        counters.add("sessions_timed_out", moved ? 0 : 1);
         removeSession(nowUs, session, false);
       }
     }
