@@ -12,8 +12,8 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EdgeFailoverTest {
   private final TestNetwork network = new TestNetwork();

@@ -124,6 +124,28 @@ class FormatChangeTest {
             saved.stream().map(segment -> segment.getManifest().segment().number()).toList());
   }
 
+  @Test
+  @ExpectedToFail("The phone takes two reserved ranges, and the video between them, for one.")
+  void shouldSkipWhatWasSavedBetweenTwoMissedReservations() {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    network.streamSegments(2);
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    origin.endOutage();
+    TestSegment between = network.streamSegments(3).get(1);
+    origin.endOutage();
+    network.streamSegments(3);
+
+    phone.towerConnected = true;
+    phone.receiveFilter = frame -> true;
+    network.streamSegments(4);
+
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .contains(between.getManifest().segment().number());
+  }
+
   /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */
   @ParameterizedTest
   @CsvSource({"20, true", "20, false", "800, true", "800, false"})

@@ -331,7 +331,8 @@ final class Sector {
     for (Session session : listSessions()) {
       if (nowUs - session.getHeardAtUs() > SESSION_TIMEOUT_US) {
         // A phone that has moved with its block could not say so over a failed path.
-        boolean moved = owners.wasOwnedElsewhereAfter(session.getHeardAtUs(), session.getStatus().block());
+        boolean moved =
+            owners.wasOwnedElsewhereAfter(session.getHeardAtUs(), session.getStatus().block());
         counters.add("sessions_timed_out", moved ? 0 : 1);
         removeSession(nowUs, session, false);
       }
