@@ -23,13 +23,13 @@ tolerance of 100 ms for phones' clock errors.
 **Test.** `HistoryCheckerTest`, `UsefulReplacementTest` and `RunRecorderTest` have a case for the rules of `check` and the clock; 15 of those failed before.
 promise-check has a mutation for each new rule.
 
-**Old and new checks on 1b9a51d0's protocol.** These are all 14 campaign seeds from 830,001 to 830,120 with at most 60 phones. They show no false alarm, but are too small
-to show what the new rules find.
+**Old and new checks on 1b9a51d0's relaying.** These are all 33 campaign seeds from 830,001 to 830,120 with at most 200 phones, at 1b9a51d0 and a37ea9d7.
+The second commit also has larger records, so a seed's scenario is the same, but its random draws on the channel differ.
 
 | Checks | Hold | Recover | Late failovers | False takeovers |
 |---|---|---|---|---|
-| Old | 14 | 14 | 0 of 39 | 6 |
-| New | 14 | 14 | 0 of 39 | 7 |
+| Old | 33 | 33 | 0 of 151 | 120 |
+| New | 32 | 33 | 15 of 151, all in seed 830051 | 140 |
 
 Of the emulator's 654 tests, two changed their verdict. In `scenarios/rejoin.json`, five wiped phones got their last segment after a little over 30 s. The `unicast` baseline
 plays nothing, and now says so. The 20 simulations of promise-check's slice passed.
