@@ -6,5 +6,6 @@
 - **Fix:** If a playlist has several, ffprobe lists them, and the decoder starts again with the largest up to full HD and that variant's audio.
 - **Failed attempt:** ffmpeg's own selection takes the largest picture, but only among those that its probe has sized. The independent review of that fix showed that a
   playlist with a separate audio group then published nothing.
-- **Test:** `SourceRecoveryTest.publishesTheLargestVariantOfAPlaylist`, `publishesTheVariantUpToFullHdWithItsAudioGroup`, `publishesTheLargestRepresentationOfDash`.
+- **Stale variant:** The independent verification stopped only the largest variant, and each reconnection selected it again. After a failure, variants that are ahead of it now win.
+- **Test:** `VariantSelectorTest`, `SourceRecoveryTest.publishesTheLargestVariantOfAPlaylist`, `publishesTheVariantUpToFullHdWithItsAudioGroup`, `publishesTheLargestRepresentationOfDash`.
 - **Cost:** Each connection to such a source opens it three times.

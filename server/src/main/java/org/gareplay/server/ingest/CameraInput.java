@@ -41,6 +41,10 @@ public record CameraInput(
   /** These bind all interfaces, or an address that a peer announces. */
   private static final List<String> UNSUPPORTED_SCHEMES = List.of("srtp", "sap", "rist");
 
+  /** ffmpeg may open such a location as {@code image2}, which takes no options for HTTP. */
+  private static final Pattern PICTURE =
+      Pattern.compile("(?is).*\\.(png|jpe?g|bmp|tiff?|webp|gif|tga|jp2|jxl|svg|p[abgp]m)");
+
   /** ffmpeg would take such a path for the pattern of a numbered sequence. */
   private static final Pattern PICTURE_WITH_PERCENT_SIGN =
       Pattern.compile("(?is).*%.*\\.(png|jpe?g|bmp|tiff?|webp)");
@@ -140,7 +144,9 @@ public record CameraInput(
           List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000 + pauseUs)));
     } else if (scheme.equals("rtsp")) {
       options.addAll(List.of("-rtsp_flags", "prefer_tcp"));
-    } else if (scheme.startsWith("http") && !"image2".equals(ffmpegFormat)) {
+    } else if (scheme.startsWith("http")
+        && !"image2".equals(ffmpegFormat)
+        && !PICTURE.matcher(location).matches()) {
       // Resumes an interrupted download at its offset, if the server accepts ranges.
       options.addAll(List.of("-reconnect", "1", "-reconnect_delay_max", "1"));
     } else if (DATAGRAM_SCHEMES.contains(scheme)) {

@@ -174,7 +174,8 @@ final class Decoder implements AutoCloseable {
       return false;
     }
     long excessUs = decodedUs - source.durationUs();
-    return source.sizeKnown()
+    // A live stream may declare a placeholder size, which it never reaches.
+    return (source.sizeKnown() && !(premature && excessUs > MAX_DURATION_ERROR_US))
         || source.isSegmented()
         || (!source.fragmentBrand()
             && (ended ? Math.abs(excessUs) : excessUs) <= MAX_DURATION_ERROR_US);

@@ -250,7 +250,7 @@ public final class FfmpegCamera implements Camera {
   private Input selectVariant() throws IOException {
     pipeline.close();
     try {
-      return VariantSelector.selectVariant(connection);
+      return VariantSelector.selectVariant(connection, reportedProblem != null);
     } catch (InvalidVideoException e) {
       LOGGER.atWarn().addKeyValue("reason", e.getMessage()).log("publishing the first variant");
       return connection.withVideo(Input.FIRST_VIDEO);
@@ -278,6 +278,7 @@ public final class FfmpegCamera implements Camera {
     if (sizeKnown == null
         && decoder.isExhausted()
         && decoder.isOpened()
+        && !decoder.hasEndedPrematurely()
         && input.url().startsWith("http")
         && !decoder.getSource().isSegmented()) {
       sizeKnown = !closed && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT);

@@ -30,6 +30,9 @@ final class TruncationCheck {
   /** The packets of M2TS have a prefix of 4 bytes, and those of DVB may have 16 parity bytes. */
   private static final List<Integer> TS_PACKET_SIZES = List.of(TS_PACKET_BYTES, 192, 204);
 
+  /** Bounds the time of a check. An upload has far fewer frames. */
+  private static final int MAX_ELEMENT_COUNT = 200_000;
+
   private static final int HEADER_BYTES = 1024;
 
   private TruncationCheck() {}
@@ -59,11 +62,12 @@ final class TruncationCheck {
   /** ISO/IEC 14496-12, 4.2: size 1 announces a 64-bit size, and size 0 extends to the end. */
   private static void skipBoxes(DataInputStream input) throws IOException {
     String type = "";
-    while (input.available() >= 8) {
+    for (int count = 0; input.available() >= 8; count++) {
       long payloadBytes = Integer.toUnsignedLong(input.readInt()) - 8;
       type = readType(input);
       payloadBytes = payloadBytes == 1 - 8 ? input.readLong() - 16 : payloadBytes;
-      if (payloadBytes < 0
+      if (count == MAX_ELEMENT_COUNT
+          || payloadBytes < 0
           || (payloadBytes > input.available() && !MEDIA_BOX_TYPES.contains(type))) {
         return;
       }
@@ -76,7 +80,8 @@ final class TruncationCheck {
 
   /** RFC 8794, 6.2: the children of an element of unknown size follow its header. */
   private static void skipElements(DataInputStream input) throws IOException {
-    for (int first = input.read(); first > 0; first = input.read()) {
+    int first;
+    for (int count = 0; count < MAX_ELEMENT_COUNT && (first = input.read()) > 0; count++) {
       long id = readVariableInteger(input, first);
       long size = readVariableInteger(input, input.readUnsignedByte());
       long payloadBytes = size - Long.highestOneBit(size);
@@ -98,18 +103,25 @@ final class TruncationCheck {
     return value;
   }
 
-  /** A muxer that cannot seek leaves the size of a list at -1. Chunks are padded to even sizes. */
+  /**
+   * A muxer that cannot seek leaves the size of a list at -1 or too small, and some count the
+   * list's own header. Chunks are padded to even sizes.
+   */
   private static void skipChunks(DataInputStream input) throws IOException {
-    while (input.available() > 0) {
+    for (int count = 0; count < MAX_ELEMENT_COUNT && input.available() >= 8; count++) {
       String type = readType(input);
       int size = Integer.reverseBytes(input.readInt());
-      if (size != -1 && type.equals("RIFF")) {
-        // Some muxers count the chunk's own header.
-        input.skipNBytes(Integer.toUnsignedLong(size) - 8);
+      if (type.equals("RIFF") || type.equals("LIST")) {
+        if (size - 8L > input.available()) {
+          throw new EOFException("the " + type + " list lacks a part of its " + size + " bytes");
+        }
+        input.skipNBytes(4);
+      } else if (size >= 0 && (size <= input.available() || type.matches("\\d\\d(d[bc]|wb)"))) {
+        input.skipNBytes(size);
+        input.skipBytes(size & 1);
+      } else {
         return;
       }
-      input.skipNBytes(size == -1 ? 4 : Integer.toUnsignedLong(size));
-      input.skipBytes(size == -1 ? 0 : size & 1);
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Chooses among the variants of an HLS or DASH source. ffmpeg's own selection ignores each variant
@@ -19,23 +20,36 @@ final class VariantSelector {
   /**
    * Returns {@code input} with the largest variant up to full HD, or else the smallest. That
    * variant also gives the sound, unless the operator has selected a track.
+   *
+   * @param failed whether the previous connection has failed, so that a trailing variant is stale
    */
-  static Input selectVariant(Input input) throws IOException {
+  static Input selectVariant(Input input, boolean failed) throws IOException {
     JsonNode result =
         VideoProbe.runProbe(
             input.withOptions(List.of("-analyzeduration", "2M", "-probesize", "50M")));
-    List<JsonNode> videos = new ArrayList<>();
+    List<JsonNode> decoded = new ArrayList<>();
+    List<JsonNode> unread = new ArrayList<>();
     for (JsonNode stream : result.path("streams")) {
-      // Only decodable video has a pixel format. Thumbnails and cover art also count as video.
-      if (stream.has("pix_fmt")
+      // Thumbnails and cover art also count as video.
+      if (stream.path("codec_type").asText().equals("video")
           && !List.of("mjpeg", "png").contains(stream.path("codec_name").asText())) {
-        videos.add(stream);
+        if (stream.has("pix_fmt")) {
+          decoded.add(stream);
+        } else if (!stream.has("start_time") && stream.has("codec_name")) {
+          unread.add(stream);
+        }
       }
     }
-    return videos.stream()
-        .max(
-            Comparator.comparingLong(VariantSelector::rankSize)
-                .thenComparingLong(stream -> stream.at("/tags/variant_bitrate").asLong()))
+    // The probe reads the earliest video first, so it does not reach variants that are far ahead.
+    Comparator<JsonNode> byBitrate =
+        Comparator.comparingLong(stream -> stream.at("/tags/variant_bitrate").asLong());
+    Stream<JsonNode> largest =
+        decoded.stream()
+            .max(Comparator.comparingLong(VariantSelector::rankSize).thenComparing(byBitrate))
+            .filter(stream -> !failed || unread.isEmpty())
+            .stream();
+    return Stream.concat(largest, unread.stream())
+        .max(byBitrate)
         .map(video -> selectStreams(input, result, video.path("index").asInt()))
         .orElse(input.withVideo(Input.FIRST_VIDEO));
   }

@@ -79,7 +79,7 @@ record VideoProbe(
     arguments.addAll(
         FfmpegProcess.formatArguments(
             "-of json -show_entries stream=index,codec_type,width,height,sample_aspect_ratio"
-                + ",duration,nb_frames,r_frame_rate,pix_fmt,sample_fmt,channels,codec_name,channel_layout"
+                + ",start_time,duration,nb_frames,r_frame_rate,pix_fmt,sample_fmt,channels,codec_name,channel_layout"
                 + ":stream_side_data=rotation:stream_tags=variant_bitrate"
                 + ":stream_disposition=default,attached_pic:format=format_name,size"));
     try (FfmpegProcess process =

@@ -545,7 +545,7 @@ class SourceRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mp4 -movflags faststart,true", "mpegts,true", "matroska,false", "mpegts,false"})
+  @CsvSource({"mp4 -movflags faststart,true", "mpegts,true", "matroska,false"})
   void resumesAnInterruptedDownloadOrFails(String muxer, boolean resumable) throws IOException {
     byte[] file = createStream(2, "-f " + muxer);
     HttpServer server =
@@ -580,6 +580,44 @@ class SourceRecoveryTest {
       }
     } finally {
       server.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mpegts", "mp4 -movflags empty_moov -frag_duration 200k"})
+  void reconnectsToALiveSourceWithAPlaceholderLength(String muxer) throws IOException {
+    byte[] stream = createStream(2, "-f " + muxer);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, Integer.MAX_VALUE);
+            exchange.getResponseBody().write(stream);
+            exchange.getResponseBody().flush();
+          }
+        });
+    server.start();
+    String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/camera";
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput(url, null, false), TestVideos.SMALL_FORMAT)) {
+      assertThat(readSegments(camera, 3).getDurationMs()).isGreaterThan(3000);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void opensAPictureWhoseUrlHasAQuery() throws IOException {
+    Path picture =
+        TestVideos.createVideo(directory.resolve("slate.jpg"), "-f lavfi -i color -frames:v 1");
+    try (TestWebServer server = new TestWebServer(false, name -> Files.readAllBytes(picture));
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("get?file=slate.jpg"), null, false),
+                TestVideos.SMALL_FORMAT)) {
+      assertThat(camera.readChunk()).isNotNull();
     }
   }
 

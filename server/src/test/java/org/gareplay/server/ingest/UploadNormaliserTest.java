@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -218,6 +219,21 @@ class UploadNormaliserTest {
       Files.write(upload, Arrays.copyOf(bytes, bytes.length * percent / 100 | 1));
       assertRejected(upload, "is truncated");
     }
+  }
+
+  /** GStreamer leaves the sizes of the headers alone if it writes to a pipe. */
+  @Test
+  void rejectsTruncatedAviWhoseDeclaredSizeIsTooSmall() throws IOException {
+    Path upload = createUpload(NumberedVideo.formatSource(1, 0) + "-f avi");
+    byte[] bytes = Files.readAllBytes(upload);
+    int listOffset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("movi");
+    ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(4, listOffset)
+        .putInt(listOffset - 4, 4);
+    assertThat(TruncationCheck.isTruncated(Files.write(upload, bytes))).isFalse();
+
+    assertRejected(Files.write(upload, Arrays.copyOf(bytes, listOffset + 100)), "is truncated");
   }
 
   @Test
