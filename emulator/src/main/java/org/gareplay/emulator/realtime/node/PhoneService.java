@@ -1,6 +1,7 @@
 package org.gareplay.emulator.realtime.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
@@ -150,6 +151,7 @@ final class PhoneService implements NodeService {
   public void close() {
     slots.values().forEach(this::crashPhone);
     loops.close();
+    slots.values().forEach(PhoneService::closeStore);
     diskLoop.close();
   }
 
@@ -161,8 +163,8 @@ final class PhoneService implements NodeService {
     int phone = setup.config().ticket().phoneId();
     Slot slot = getSlot(phone);
     crashPhone(slot);
-    if (wipe && slot.store instanceof DiskContentStore previous) {
-      previous.close(); // Releases the directory's lock.
+    if (wipe) {
+      closeStore(slot);
     }
     ContentStore store = wipe || slot.store == null ? createStore(wipe) : slot.store;
     slot.store = store;
@@ -202,6 +204,17 @@ final class PhoneService implements NodeService {
       Directories.deleteRecursively(context.options.dataDirectory());
     }
     return new DiskContentStore(context.options.dataDirectory(), diskLoop);
+  }
+
+  /** Releases the cache directory for the next store of this process, as after the warm-up. */
+  private static void closeStore(Slot slot) {
+    if (slot.store instanceof DiskContentStore store) {
+      try {
+        store.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void crashPhone(Slot slot) {
