@@ -32,6 +32,12 @@ final class CandidatePool {
   /** Limits the reach that a phone can claim; a crowd's body loss varies by less. */
   private static final double MAX_REACH_DB = 4;
 
+  /** While downlinks limit a recovery, one that is a third faster is worth a handover. */
+  private static final double DOWNLINK_DB = 3 * HYSTERESIS_DB;
+
+  /** Limits the advantage that a phone can claim for its downlink. */
+  private static final double MAX_DOWNLINK_RATIO = 3;
+
   /** A cluster probes at most once per second: this often at first, and then per two terms. */
   private static final int PROBE_COUNT = 10;
 
@@ -47,6 +53,7 @@ final class CandidatePool {
   private final Map<Integer, Candidate> candidatesByPhoneId = new LinkedHashMap<>();
   private final Downlink downlink;
   private final TokenBucket probes = new TokenBucket();
+  private boolean downlinkLimited;
   private double meanReachDb;
   private long probedAtUs = Times.NEVER_US;
 
@@ -128,7 +135,28 @@ final class CandidatePool {
     return DRAWBACK_DB * (tier + penaltyUs / (2.0 * TERM_US))
         + HYSTERESIS_DB * session.dutyRecord.getDutyUs(nowUs) / TERM_US
         + HYSTERESIS_DB * 25 / Math.max(LOW_BATTERY_PERCENT, Math.min(100, batteryPercent))
-        - candidate.getStrengthDb();
+        - candidate.getStrengthDb()
+        - getDownlinkAdvantageDb(session);
+  }
+
+  /** Sets whether the heads' downlinks limit a recovery, which makes faster phones better heads. */
+  void setDownlinkLimited(boolean downlinkLimited) {
+    this.downlinkLimited = downlinkLimited;
+  }
+
+  /** Compares a downlink with the slowest head's. An unmeasured one has no advantage. */
+  private double getDownlinkAdvantageDb(Session session) {
+    if (!downlinkLimited) {
+      return 0;
+    }
+    int slowestKbps =
+        heads.stream()
+            .mapToInt(head -> head.session.getStatus().radio().downlinkKbps())
+            .filter(kbps -> kbps > 0)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    double ratio = (double) session.getStatus().radio().downlinkKbps() / slowestKbps;
+    return DOWNLINK_DB * (Math.max(1, Math.min(MAX_DOWNLINK_RATIO, ratio)) - 1);
   }
 
   private static boolean isClaimingFalsely(Candidate candidate) {

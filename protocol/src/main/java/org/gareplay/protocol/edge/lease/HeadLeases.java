@@ -356,4 +356,9 @@ public final class HeadLeases {
     table.supplyHeads(nowUs);
     prefetch.updateReceivers(nowUs, nowUs - host.getInputLagUs());
   }
+
+  /** Sets whether the heads' downlinks limit a recovery. */
+  public void setDownlinkLimited(boolean downlinkLimited) {
+    pool.setDownlinkLimited(downlinkLimited);
+  }
 }

@@ -273,7 +273,9 @@ final class Sector {
       int headCount = (int) Math.max(1, Math.min(optionalCount, regularCount));
       headCounts.put(block, headCount);
       freeCount += optionalCount - headCount;
-      if (entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount)) {
+      boolean slow = entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount);
+      entry.getValue().leases.setDownlinkLimited(slow);
+      if (slow) {
         slowBlocks.add(block);
       }
     }
