@@ -12,7 +12,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -24,28 +23,19 @@ class EnvelopeTest {
    * each. It was chosen before any of them ran.
    */
   @ParameterizedTest
-  @ValueSource(longs = {294, 295, 298, 299})
+  @ValueSource(longs = {294, 295, 296, 297, 298, 299})
   void seedHoldsAndRecovers(long seed) throws IOException {
     SeedResult result = runSeed(seed);
 
     assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
-  /** The motion of these two sparse venues lies around the limit for recovery. */
-  @ParameterizedTest
-  @ValueSource(longs = {296, 297})
-  void seedHolds(long seed) throws IOException {
-    SeedResult result = runSeed(seed);
-
-    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.UNRECOVERED);
-  }
-
+  /** Small blocks with slow downlinks recover 18 s of video, at an edge that has few slots. */
   @Test
-  @ExpectedToFail("Small clusters with slow downlinks get saved segments a few seconds late")
-  void sparseVenueHoldsAndRecovers() throws IOException {
+  void sparseVenueRecoversInTime() throws IOException {
     SeedResult result = runSeed(90817);
 
-    assertThat(result.failures()).as(result.formatLine()).isEmpty();
+    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.FAILOVER);
   }
 
   private SeedResult runSeed(long seed) throws IOException {

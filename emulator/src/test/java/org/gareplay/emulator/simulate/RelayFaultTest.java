@@ -1,5 +1,6 @@
 package org.gareplay.emulator.simulate;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -59,6 +60,38 @@ class RelayFaultTest extends SimulationFixture {
                 "events=[{'at_s':3,'duration_s':18,'action':'crash','recover':true,'target':{'role':'member','count':6}}]"));
 
     assertThat(report.getMotionShareFrom(24)).isGreaterThan(0.99);
+  }
+
+  @Test
+  void slowHeadBesideFasterMembers_handsOverForTheirRecovery() throws IOException {
+    runScenario(
+        readScenario(
+            "cluster",
+            "seed=2",
+            "duration_s=46",
+            "layout.0.phones=8",
+            "phones.downlink_mbps=2.8",
+            "tower.downloader_limit=4",
+            "streams.0.segment_ms=200",
+            "streams.0.renditions_mbps=[0.8,0.4]",
+            "events=[{'at_s':3,'duration_s':11,'action':'crash','recover':true,'target':{'role':'member','count':6}},"
+                + "{'at_s':2.5,'action':'set','target':{'role':'head'},'values':{'phones.downlink_mbps':1.1}}]"));
+  }
+
+  /** Three heads, which the limit allows, would carry live video and the backlog in 25 s. */
+  @Test
+  @ExpectedToFail("The last slot stays with direct downloads, so the block gets only two heads")
+  void slowDownlinksWithThreeSlots_recoverWithin30s() throws IOException {
+    runScenario(
+        readScenario(
+            "cluster",
+            "duration_s=54",
+            "layout.0.phones=8",
+            "phones.downlink_mbps=1.2",
+            "tower.downloader_limit=5",
+            "streams.0.segment_ms=200",
+            "streams.0.renditions_mbps=[0.8,0.4]",
+            "events=[{'at_s':3,'duration_s':18,'action':'crash','recover':true,'target':{'role':'member','count':6}}]"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.radio.Deficit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
@@ -190,6 +191,29 @@ class MemberRelayTest {
 
     assertThat(shadowed.listOutcomes()).hasSize(3).containsOnly(Outcome.FULL);
     assertThat(shadowed.getTowerVideoBytes()).isZero();
+  }
+
+  @Test
+  void shouldSendMoreFramesAfterStalledRequests() {
+    member.receiveSegment(segment, 0);
+    List<Deficit> deficits = List.of(new Deficit(segment.getGeneration(1).id(), 1));
+    member.receiveFromMember(new FrameBody.Feedback(member.id, 3, deficits, List.of()));
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).hasSizeBetween(8, 12);
+  }
+
+  @Test
+  void shouldSendSeveralSavedGenerationsForOneRequest() {
+    member.receiveSegment(segment, 0);
+    network.runFor(4 * SECOND_US);
+    member.clearTraffic();
+    List<Long> ids = List.of(segment.getGeneration(0).id(), segment.getGeneration(1).id());
+    List<Deficit> deficits = ids.stream().map(id -> new Deficit(id, 2)).toList();
+    member.receiveFromMember(new FrameBody.Feedback(member.id, 0, deficits, List.of()));
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).map(FrameBody.Data::generationId).containsAll(ids);
   }
 
   private List<FrameBody.Data> requestSymbols(int relayId, int symbolCount) {
