@@ -14,16 +14,32 @@
 | A phone withheld a clip's first segments for as long as it predicted a stall. | It starts after 20 s, and the tower's estimate [recovers faster](bug-k8-starved-tower.md). |
 | A long clip took the whole fetch window from a second clip, whose segments then counted as requested for recovery too. | Clips share the window, and recovery requests its own segments. |
 | Suppliers held every optional slot, small requests went first, and a lone head never reported its wait. | Suppliers yield, requests age, and a lone head reports. |
+| Beside a clip, recovery had one segment of the window. A neighbour's request for the clip suppressed its renewal, and it waited as long as uploads in an overloaded queue. | It keeps 6 s, interleaved with the clips' segments, and ages three times as fast when overdue. |
+| Recovery displaced the optional frames, and repair of live video then took 11 % of the channel. | The tower supplies a tenth more live frames, and half of them span windows. Downloads take turns per 1 MB. |
+| After misses, further copies of live video took up to half of a slow downlink. | One copy while a crowd waits. |
+| Slots follow phone counts, so three small blocks shared 4.5 in seed 90817. One had a single head of 1.15 Mbit/s for 71 Mbit. | A slow recovery raises its block's weight. Further heads use the edge's free slots, and a measured faster phone takes over. |
+| Saved video filled the booked downlink, and records are not booked. The queue grew to 900 ms, and live video was late. | Behind a queue of 150 ms, saved video books 1.3 times its size. |
+| A cluster could lose the one head that had a slot. It then reported no limit, and got the top rendition. | Surplus heads without a slot go first, and the last known rate stays. |
+| A phone that heads did not reach got one generation per request, and none while a member relayed live video. | Members send about 120 saved symbols per request, on a roomy channel also beside live video. |
 
-- **Result:** The crowd needs 29.0 s; with approximate ranks, three seeds need 28.0 to 29.6 s. That margin is thin.
-  When 23 of 100 phones returned, the last build that was tried needed 32 s instead of 37.
-- **Open:** Shortly before the last changes, seed 90817 had 63 late requests of 9,732, at most 36 s, in two clusters of 8 and 11 phones with downlinks of 1 to 2.8 Mbit/s. Its rates do not prove that unavoidable.
-  `overlapping-clips:basic` still fails: in its first 95 s, two former heads that crash twice get 4 segments after up to 47 s, beside a long clip and forgers. Before, 31 were late in the whole run.
-  Limiting a repeat's yielding to 8 s changed nothing there, and the cause is untraced.
-  Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.
+- **Result:** The slowest request, one run each:
+
+  | Scenario | At `b1aa4f08` | After |
+  |---|---|---|
+  | 33 of 40 phones return after a minute | 29.1 s | 27.3 s; 27.4 s in an earlier build |
+  | `overlapping-clips:basic` | 32.4 s of connected time | 20.4 s |
+  | Seed 90817 | 32.4 s | 24.0 s |
+
+  The crowd's channel is full: of 2,200 frames a second, live video needs about 770, and the backlog is 21,300 symbols at 68 % delivery. The radio alone thus needs 22 s.
+- **Open:** A block with three slots gets two heads, because the last slot serves live top-ups.
+  Three clusters of seed 90817 with 9 slots in all need 30 to 34 s on three seeds, and a cluster with phones beyond its heads' reach 25 and 34 s on two. Motion from 32 s falls as low as 0.96 there.
+  Their rates do not prove that unavoidable. Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.
 - **Failed attempts:** Phones that broadcast their own downloads left 1,834 late requests in seed 90817, and three heads per small cluster 594.
   For the crowd, interleaving alone left 2,367, and the tower's turns and bandwidth then 1,615.
+  A leaner first pass, a larger share of the tower, twice the deferred bytes, and no download of the backlog's end each left the crowd at 26 to 30 s.
+  With a head in the last slot too, the three clusters still needed 30 to 35 s.
 - **Test:** `RelayFaultTest.crowdThatReturnsAfterAMinute_recoversWithin30s` and `smallClusterWithSlowDownlinks_recoversWithin30sBesideLiveVideo`, whose scenarios failed before;
-  `ReplayTest`, `DirectDownloadsTest`, `SendOrderTest`, `StalledRecoveryTest`, `SupplierSlotTest`. Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
-- **Cost:** The crowd's run takes 4.7 tower copies instead of 3.7. During a recovery, live video reaches the air up to 180 ms later, and its repair begins after 750 ms.
+  `ReplayTest`, `DirectDownloadsTest`, `SendOrderTest`, `StalledRecoveryTest`, `SupplierSlotTest`, `ReplayQueueTest`, `MemberRelayTest`,
+  `EnvelopeTest.sparseVenueRecoversInTime` and `RelayFaultTest.slowHeadBesideFasterMembers_handsOverForTheirRecovery`. Expected to fail: `slowDownlinksWithThreeSlots_recoverWithin30s`.
+- **Cost:** The crowd's run takes 4.4 tower copies instead of 3.7. During a recovery, live video reaches the air up to 180 ms later, and its repair begins after 750 ms.
   A backlog above 25 s uses mobile data at once, and up to 6 MB of incomplete generations wait in memory. A replay can start and then stall.

@@ -1,16 +1,25 @@
-# Scattered phones keep missing segments after all faults end (open)
+# Scattered phones keep missing segments after all faults end
 
 - **Found by:** The fault campaign.
-- **Symptom:** The motion from 32 s was 0.983 in seed 296, 0.986 in 297 and 0.987 in 90817; the limit is 0.99.
-- **Cause:** After misses, the planner doubled the redundancy, to 15 to 24 frames per symbol. That closed the budget for feedback and members, although the missing phones heard no head at all.
-  Heads held most downloader slots, so most top-ups were refused, and one lost segment cost the rest of its group of pictures.
-- **Fix:** A zone of small blocks answers misses with a budget for members instead of more frames.
-  Suppliers leave one slot, and where fewer than three downloads run, a top-up may use half of the heads' reserve.
-- **Open:** That is not enough. These figures, and the cost, include the broadcasts that were removed afterwards; the final code was not measured. Seed 296 gave 0.997 in two builds, and 0.983 in a third that also had other fixes. Seed 297 gave 0.991, and with approximate ranks or another random seed
-  0.987 and 0.995 from 26 s; a third of its misses are three phones in blocks of three.
-  Seed 90817 gave 0.988 to 0.997 across the last builds. Seeds 80142, 90382, 700038, 700101 and 700102 were not repeated.
+- **Symptom:** The motion from 32 s was 0.983 in seed 296, 0.986 in 297 and 0.987 in 90817; the limit is 0.99. The channel was four fifths idle.
+
+Misses were traced with the requests that each phone sent, who heard them, and the frames that followed.
+
+| Cause | Fix |
+|---|---|
+| After misses, doubled redundancy closed the budget for feedback and members. Heads held most downloader slots. | A zone of small blocks gets a budget for members. Suppliers leave one slot, and a top-up may use half of the heads' reserve. |
+| Few requests of a weak transmitter were heard. It sent about five per generation, and each answer was three or four frames in one burst. | On a roomy channel, retries follow within 30 ms of their timeout, half of the holders offer, and heads also answer requests for members. Each stall adds two frames and slows a member's rate. |
+| A low margin removed the optional frames, which alone help a phone that nobody hears. | They keep 60 % on a roomy channel. |
+| An unmeasured new head counted as infinitely fast, so the zone jumped to the top rendition and its margin fell to 0.01. | A cluster remembers its downlink rate. |
+| A phone that lacked a manifest asked the edge 0.5 s before the deadline, and then waited for the heads' frames again. | It asks 1 s earlier, and reports at once after a late record. |
+| A phone behind members took the lowest rendition from the edge at once, and then needed a slot for a whole group. It also asked members for that rendition, which none held. | Members get one step first, and an offered rendition precedes one of which nothing is held. |
+| A top-up left out the symbols that windows were expected to replace. | A short one includes them. |
+
+- **Result:** Motion from 32 s with exact ranks, one run each: 0.9993 in seed 296, 0.9977 in 297 and 1 in 90817. The fixes were measured in batches, not each alone.
+  On seven seeds of a nine-block extract of 296, the mean rose from 0.984 to 0.996 in a build with most of them. Its 66 phones make one seed noisy: the worst had 0.987.
+  The remaining misses are mostly phones whose requests nobody hears while no slot is free.
 - **Failed attempts:** Heads that broadcast what a phone without a slot asks the edge for lowered the motion from 0.975 to 0.965 when a channel lost half of its capacity, and failed `RenditionSimulationTest`.
-  On a nine-block extract of seed 296 and on seed 297, each of these alone stayed within the spread between seeds: a larger budget, retries without backoff, more and slower frames after a stall, and no faster rate after misses.
-- **Test:** `EnvelopeTest` requires recovery on four of its six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`.
-  Expected to fail: `EnvelopeTest.sparseVenueHoldsAndRecovers`.
-- **Cost:** Seed 297 plays 0.49 Mbit/s instead of 0.59, and seed 296 0.53 to 0.73 instead of 0.73. Its false takeovers rose from 25 to 88 and 111; that was not traced to one fix.
+  Without doubled redundancy, the extract fell to 0.98. Counting more of the misses in the rate controller changed nothing measurable.
+- **Test:** `EnvelopeTest` requires recovery on all six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`,
+  `FeedbackTest.shouldAskForRenditionThatMemberOffersWhileHoldingNone` and `MemberRelayTest.shouldSendMoreFramesAfterStalledRequests`.
+- **Cost:** Seed 297 plays 0.35 to 0.47 Mbit/s instead of 0.53 at `b1aa4f08` and 0.59 at `1b9a51d0`. Seed 296 plays 0.56 instead of 0.73 at `1b9a51d0`.

@@ -1,12 +1,12 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.radio.Deficit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.util.Comparator;
 import java.util.List;
+import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
@@ -213,7 +213,9 @@ class MemberRelayTest {
     member.receiveFromMember(new FrameBody.Feedback(member.id, 0, deficits, List.of()));
     network.runFor(SECOND_US);
 
-    assertThat(member.listBroadcasts(FrameBody.Data.class)).map(FrameBody.Data::generationId).containsAll(ids);
+    assertThat(member.listBroadcasts(FrameBody.Data.class))
+        .map(FrameBody.Data::generationId)
+        .containsAll(ids);
   }
 
   private List<FrameBody.Data> requestSymbols(int relayId, int symbolCount) {
