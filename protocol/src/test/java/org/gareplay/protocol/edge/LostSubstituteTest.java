@@ -168,6 +168,19 @@ class LostSubstituteTest {
   }
 
   @Test
+  void shouldAppointNoDeputyForFormerHeadIfAllReportsStopAfterItsHandover() {
+    TestPhone head = startLoneHead(6);
+    head.setDutyLimits(TestPhone.NO_HEAD_DUTY);
+    network.runUntil(() -> !edge.removals.isEmpty(), 4 * SECOND_US);
+    network.phones.forEach(phone -> phone.towerConnected = false);
+    network.runFor(2 * SECOND_US);
+    network.phones.forEach(phone -> phone.towerConnected = true);
+    network.runFor(2 * SECOND_US);
+
+    assertThat(edge.getCounter("head_failures_substitute")).isZero();
+  }
+
+  @Test
   void shouldMarkLeaseAsImpairedWhenOnlyHeartbeatsShowLostReceiver() {
     TestPhone head = startLoneHead(3);
     head.transmitFilter = frame -> frame.body() instanceof FrameBody.LeaseReport ? null : frame;
