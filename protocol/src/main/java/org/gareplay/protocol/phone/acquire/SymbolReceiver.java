@@ -44,7 +44,13 @@ public final class SymbolReceiver {
 
   private record UnknownSymbol(FrameBody.Data data, int senderId, long receivedAtUs) {}
 
-  private record Offences(int generationCount, int symbolCount, long latestAtUs) {}
+  private record Offences(
+      int generationCount, int symbolCount, int peakSymbolCount, long latestAtUs) {
+    /** Omits the worst generation, in which an honest head may have recoded a forged symbol. */
+    int getBlamedCount() {
+      return symbolCount - peakSymbolCount;
+    }
+  }
 
   private final ContentEngine engine;
   private final LocalTimer timer;
@@ -278,11 +284,12 @@ public final class SymbolReceiver {
               || offencesBySenderId.containsKey(senderId)) {
             offencesBySenderId.merge(
                 senderId,
-                new Offences(1, symbolCount, timer.getNowUs()),
+                new Offences(1, symbolCount, symbolCount, timer.getNowUs()),
                 (earlier, latest) ->
                     new Offences(
                         earlier.generationCount + 1,
                         earlier.symbolCount + symbolCount,
+                        Math.max(earlier.peakSymbolCount, symbolCount),
                         timer.getNowUs()));
           }
         });
@@ -306,11 +313,12 @@ public final class SymbolReceiver {
           .removeIf(offences -> timer.getNowUs() - offences.latestAtUs > OFFENCE_TIMEOUT_US);
       // Wrong symbols that are spread over the heads' addresses identify none of the heads.
       int wrongSymbolCount =
-          offencesBySenderId.values().stream().mapToInt(Offences::symbolCount).sum();
+          offencesBySenderId.values().stream().mapToInt(Offences::getBlamedCount).sum();
       worstOffenderId =
           offencesBySenderId.entrySet().stream()
               .filter(entry -> entry.getValue().generationCount >= HEAD_OFFENCE_THRESHOLD)
-              .filter(entry -> entry.getValue().symbolCount > wrongSymbolCount * MIN_BLAME_SHARE)
+              .filter(
+                  entry -> entry.getValue().getBlamedCount() > wrongSymbolCount * MIN_BLAME_SHARE)
               .map(Map.Entry::getKey)
               .findAny()
               .orElse(-1);
