@@ -15,7 +15,7 @@
 - **Cost:** 28 bytes per heartbeat and answer. A second use of the flag needs a start without it in between. The
   publisher writes and syncs 37 bytes per segment, and waits for neither. An edge does so up to ten times per second, on its own thread;
   if its directory is unwritable, as under an old systemd unit, it logs an error and keeps the receipt in memory.
-  The first version ignored a receipt on a read-only disk, and logged no full one, as an independent test showed. A fork that acknowledged changes on both sides needs a restore.
+  The first version ignored a receipt on a read-only disk, logged no full one, and did not start on a hung one, as an independent test showed. A fork that acknowledged changes on both sides needs a restore.
 
 ## What no fix can reveal
 
@@ -23,4 +23,5 @@ Let every disk, those of spools and edges included, return to a copy from time T
 nothing was lost and the match must continue. A program decides alike on equal inputs. Wall clocks do not help, because a power loss can last any time.
 `CommitReceiptTest.shouldRefuseToContinueAfterEveryDiskIsReverted` is expected to fail.
 The same holds if every client lost power before it stored the receipt, or is unreachable when the origin starts: an origin without clients must run too.
+For the same reason, each leader on an old disk answers, also to revoked tickets, until a client's heartbeat shows it the receipt.
 Waiting for an edge's fsync before each acknowledgement would only add one more disk that can be reverted, and stop the match whenever the edges are down.

@@ -17,12 +17,25 @@ public final class TicketRegistry {
     INVALID
   }
 
+  /**
+   * From this serial on, a ticket is valid in only one incarnation of its match. A seat's
+   * revocation after a restore jumps here, and so covers all tickets that the backup lacks.
+   */
+  public static final int FIRST_INCARNATION_SERIAL = 128;
+
   private final long matchId;
+  private volatile long incarnationId;
   private final Map<Integer, Integer> serialsByPhoneId = new ConcurrentHashMap<>();
 
   /** With a {@code matchId} of 0, only season tickets are valid. */
   public TicketRegistry(long matchId) {
     this.matchId = matchId;
+    incarnationId = matchId;
+  }
+
+  /** Sets the match id of signed records, which each restore replaces. */
+  public void setIncarnationId(long incarnationId) {
+    this.incarnationId = incarnationId;
   }
 
   public long getMatchId() {
@@ -33,6 +46,7 @@ public final class TicketRegistry {
   public TicketRegistry applyUpdate(AccessUpdate update) {
     TicketRegistry registry =
         update.ticketMatchId() == matchId ? this : new TicketRegistry(update.ticketMatchId());
+    registry.setIncarnationId(update.matchId());
     registry.addRevocations(update.revocations());
     return registry;
   }
@@ -49,7 +63,17 @@ public final class TicketRegistry {
 
   /** Returns the only valid ticket of {@code phoneId} and {@code block}. */
   public Ticket issueTicket(byte[] secret, int phoneId, int block) {
-    return Ticket.issueTicket(secret, phoneId, block, matchId, getSerial(phoneId));
+    return issueTicket(secret, phoneId, block, getSerial(phoneId));
+  }
+
+  /** Returns the ticket that is valid after {@code serial} revocations of {@code phoneId}. */
+  public Ticket issueTicket(byte[] secret, int phoneId, int block, int serial) {
+    return Ticket.issueTicket(
+        secret,
+        phoneId,
+        block,
+        serial < FIRST_INCARNATION_SERIAL ? matchId : incarnationId,
+        serial);
   }
 
   /** Returns false for a match ticket while the match is unknown. */
@@ -76,8 +100,7 @@ public final class TicketRegistry {
 
   private int findSerial(byte[] secret, Ticket ticket, int maxSerial) {
     for (int serial = 0; serial <= maxSerial; serial++) {
-      if (ticket.matchesTicket(
-          Ticket.issueTicket(secret, ticket.phoneId(), ticket.block(), matchId, serial))) {
+      if (ticket.matchesTicket(issueTicket(secret, ticket.phoneId(), ticket.block(), serial))) {
         return serial;
       }
     }

@@ -84,9 +84,7 @@ public final class TicketRoutes {
     for (Seat seat : seats) {
       int serial = serials.get(tokens.size());
       tokens.add(
-          Ticket.issueTicket(
-                  secret, seat.getMatchPhoneId(), seat.block(), tickets.getMatchId(), serial)
-              .toToken());
+          tickets.issueTicket(secret, seat.getMatchPhoneId(), seat.block(), serial).toToken());
     }
     context.json(new TicketList(formatMatchId(tickets), tokens));
   }

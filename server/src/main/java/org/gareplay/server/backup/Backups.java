@@ -124,13 +124,17 @@ public final class Backups {
 
   /** Returns whether {@code directories} have each accepted piece, which only a majority stores. */
   private boolean checkFeedMajority(StoredMatch match, List<Path> directories) throws IOException {
-    Set<Path> distinctDirectories = new HashSet<>();
+    Set<Integer> replicaIds = new HashSet<>();
     for (Path directory : directories) {
-      distinctDirectories.add(directory.toRealPath());
+      try {
+        replicaIds.add(StoredLog.readConfig(new ReadOnlyDisk(directory)).replicaId());
+      } catch (StorageFormatException ignored) {
+        // A directory whose replica is unknown does not count.
+      }
     }
     Set<String> feedNames = listOpenFeeds(match);
     boolean complete =
-        feedNames.isEmpty() || 2 * distinctDirectories.size() > match.getConfig().replicaCount();
+        feedNames.isEmpty() || 2 * replicaIds.size() > match.getConfig().replicaCount();
     if (!complete && !partialAllowed) {
       throw new IOException(
           ("%s may lack accepted video of the fans' cameras %s, which have not ended; run the"

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ReceiptWriter implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ReceiptWriter.class);
   private static final long WRITE_INTERVAL_MS = 100;
+  private static final long READ_TIMEOUT_MS = 10_000;
   private static final long CLOSE_TIMEOUT_MS = 1000;
 
   private final Path directory;
@@ -41,13 +43,16 @@ final class ReceiptWriter implements AutoCloseable {
     this.directory = directory;
     this.feed = feed;
     try {
-      feed.addStoredReceipt(new ReceiptFile(new ReadOnlyDisk(directory)).getLatest());
-    } catch (UncheckedIOException e) {
-      logger.error("Cannot read the commit receipt in {}: {}", directory, e.getMessage());
+      feed.addStoredReceipt(
+          CompletableFuture.supplyAsync(
+                  () -> new ReceiptFile(new ReadOnlyDisk(directory)).getLatest(), thread)
+              .orTimeout(READ_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+              .join());
+    } catch (CompletionException e) {
+      logger.error(
+          "Cannot read the commit receipt in {}: {}", directory, String.valueOf(e.getCause()));
     }
-    writeReceipt();
-    thread.scheduleWithFixedDelay(
-        this::writeReceipt, WRITE_INTERVAL_MS, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    thread.scheduleWithFixedDelay(this::writeReceipt, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   private void writeReceipt() {

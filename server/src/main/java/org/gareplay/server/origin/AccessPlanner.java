@@ -7,18 +7,13 @@ import java.util.stream.Stream;
 import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.venue.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the leader's changes of content keys and revocations. */
 final class AccessPlanner {
-  /** The replacements after a backup that a seat's first revocation after the restore covers. */
-  private static final int MAX_UNKNOWN_REPLACEMENT_COUNT = 16;
-
-  /** Each restore skips a random number of further serials, so that two rarely issue one ticket. */
-  private static final int RESTORE_OFFSET_COUNT = 64;
-
   private final OriginHost host;
   private final MatchState state;
   private final AccessState access;
@@ -86,15 +81,8 @@ final class AccessPlanner {
     if (serial == Revocation.MAX_SERIAL) {
       throw createSerialError(command.seasonPhoneIds().indexOf(seasonPhoneId));
     }
-    if (access.mayLackReplacements(phoneId)) {
-      int lastSerial =
-          access.getTickets().getSerial(phoneId)
-              + MAX_UNKNOWN_REPLACEMENT_COUNT
-              + Math.floorMod(state.getDirectory().matchId(), RESTORE_OFFSET_COUNT);
-      // The seat keeps one ticket that can be issued, if it has one now.
-      serial = Math.max(serial, Math.min(lastSerial, Revocation.MAX_SERIAL - 2));
-    }
-    return new Revocation(phoneId, serial + 1);
+    int minSerial = access.isRestored() ? TicketRegistry.FIRST_INCARNATION_SERIAL : 0;
+    return new Revocation(phoneId, Math.max(minSerial, serial + 1));
   }
 
   /** The ticket with the last serial is never issued, because it could not be revoked. */

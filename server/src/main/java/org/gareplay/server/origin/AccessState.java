@@ -16,7 +16,9 @@ import org.gareplay.protocol.access.KeySchedule;
 import org.gareplay.protocol.access.KeyWrapper;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.access.TicketRegistry;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The committed content keys and revocations of the match. */
@@ -31,9 +33,6 @@ public final class AccessState {
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private final Map<Integer, Integer> issuedSerialsByPhoneId = new HashMap<>();
   private final Set<Integer> permanentPhoneIds = new HashSet<>();
-
-  /** The tickets that were revoked by their seats since the latest restore. */
-  private final Set<Integer> seatRevokedPhoneIds = new HashSet<>();
 
   /** What this replica carries from earlier matches, and the log does not hold yet. */
   private final Set<Integer> carriedPhoneIds = new LinkedHashSet<>();
@@ -71,7 +70,6 @@ public final class AccessState {
       keys.addKey(ContentKey.createLastKey(change.secret()));
       // Hashing the whole chain takes up to 100 ms, which must not add to a failover.
       keys.deriveKey(1);
-      seatRevokedPhoneIds.clear();
       // A backup lacks the replacements that were issued after it.
       revocationsByLogIndex.values().stream()
           .flatMap(List::stream)
@@ -79,6 +77,10 @@ public final class AccessState {
     }
     if (!hasKeys()) {
       tickets = new TicketRegistry(matchId);
+    }
+    SignedRecord record = entry.change().record();
+    if (record != null && record.getBody() instanceof Directory directory) {
+      tickets.setIncarnationId(directory.matchId());
     }
     if (change.releasedEpoch() > releasedEpoch) {
       releasedEpoch = change.releasedEpoch();
@@ -97,9 +99,6 @@ public final class AccessState {
       markKeyExposed(entry.timeMs());
     }
     tickets.addRevocations(revocations);
-    if (isRestored() && !change.permanent()) {
-      revocations.forEach(revocation -> seatRevokedPhoneIds.add(revocation.phoneId()));
-    }
     change.replacedPhoneIds().forEach(this::markReplaced);
     revocationCount += revocations.size();
     revocationsByLogIndex.put(logIndex, revocations);
@@ -109,12 +108,7 @@ public final class AccessState {
     return revocation.serial() > tickets.getSerial(revocation.phoneId());
   }
 
-  /** Returns whether fans may hold later tickets of {@code phoneId} than a restored log knows. */
-  boolean mayLackReplacements(int phoneId) {
-    return isRestored() && !seatRevokedPhoneIds.contains(phoneId);
-  }
-
-  private boolean isRestored() {
+  boolean isRestored() {
     return keysByLogIndex.size() > 1;
   }
 

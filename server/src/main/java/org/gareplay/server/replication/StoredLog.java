@@ -139,7 +139,8 @@ public record StoredLog(
         new SplittableRandom(0));
   }
 
-  private static ReplicaConfig readConfig(ReadOnlyDisk disk) {
+  /** Reads only the first record. */
+  public static ReplicaConfig readConfig(ReadOnlyDisk disk) {
     int length = (int) Math.min(MAX_FIRST_FRAME_BYTES, disk.getSize(FILE_NAME));
     WireReader record = Frames.openFrame(disk.readBytes(FILE_NAME, 0, length), 0, length);
     if (record == null || record.getRemaining() < RECORD_HEADER_BYTES + 2) {

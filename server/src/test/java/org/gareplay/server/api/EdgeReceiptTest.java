@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.gareplay.server.edge.EdgeServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** All servers restart after an operator's command, and no publisher holds a receipt for it. */
@@ -62,6 +63,18 @@ class EdgeReceiptTest {
       LoopbackOrigins.waitUntil(() -> edge.getReport().originConnected());
       Files.delete(edgeDirectory);
       LoopbackOrigins.waitUntil(() -> edgeDirectory.resolve("receipts").toFile().length() > 0);
+    }
+  }
+
+  /** Opening a FIFO for writing blocks until it has a reader. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void shouldRunWhileItsDiskHangs() throws Exception {
+    Path lock = Files.createDirectory(directory.resolve("edge")).resolve("lock");
+    assertThat(new ProcessBuilder("mkfifo", lock.toString()).start().waitFor()).isZero();
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory);
+        EdgeServer edge = startEdge(origins, lock.getParent())) {
+      LoopbackOrigins.waitUntil(() -> edge.getReport().originConnected());
     }
   }
 

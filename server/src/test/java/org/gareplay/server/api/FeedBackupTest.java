@@ -56,7 +56,8 @@ class FeedBackupTest {
       assertThatThrownBy(
               () ->
                   backups.createBackup(
-                      List.of(directory.resolve("origin-2.old")), directory.resolve("single")))
+                      List.of(directory.resolve("origin-" + summary.replicaId() + ".old"), backup),
+                      directory.resolve("single")))
           .hasMessageContaining(name);
       Directories.deleteRecursively(backup.resolve("gareplay-recordings"));
       assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("recordings");

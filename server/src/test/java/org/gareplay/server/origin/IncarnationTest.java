@@ -10,16 +10,18 @@ import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.access.TicketRegistry;
+import org.gareplay.protocol.access.TicketRegistry.Validity;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.venue.Ticket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each restore gives the match a new id in its records, and new content keys. */
 class IncarnationTest extends ShortSegmentFixture {
+  private static final byte[] TICKET_SECRET = new byte[32];
+
   @Test
   void shouldReplaceRecordsAndKeysButKeepTicketsAndVideo() {
     executeCommand(new Command.CutClip("goal", "", "live", 0, 0));
@@ -98,28 +100,42 @@ class IncarnationTest extends ShortSegmentFixture {
   void shouldNotReissueTheReplacementOfAnEarlierRestoreOfTheSameBackup() {
     SimulatedDisk secondCopy = cluster.copyDisk(0);
     restoreBackup(cluster.copyDisk(0), 1);
-    int firstSerial = replaceSeat();
+    List<Ticket> lostTickets = Stream.generate(this::replaceSeat).limit(3).toList();
     restoreBackup(secondCopy, 2);
 
-    assertThat(replaceSeat()).isNotEqualTo(firstSerial);
+    assertRevivesNone(lostTickets);
   }
 
   @Test
-  @ExpectedToFail("A restored log cannot know which of a seat's 255 serials were issued later")
   void shouldReissueNoReplacementThatTheBackupLacks() {
     SimulatedDisk backup = cluster.copyDisk(0);
-    List<Integer> issuedSerials = Stream.generate(this::replaceSeat).limit(100).toList();
+    List<Ticket> lostTickets = Stream.generate(this::replaceSeat).limit(140).toList();
     restoreBackup(backup, 1);
 
-    assertThat(replaceSeat()).isNotIn(issuedSerials);
+    assertRevivesNone(lostTickets);
   }
 
-  /** Returns the serial of the new ticket. */
-  private int replaceSeat() {
+  private void assertRevivesNone(List<Ticket> lostTickets) {
+    for (int count = 0; count < 3; count++) {
+      Ticket replacement = replaceSeat();
+      cluster.advanceMs(300);
+      for (TicketRegistry tickets :
+          List.of(cluster.getOrigin(0).getTickets(), cluster.feed.getTickets())) {
+        assertThat(tickets.checkTicket(TICKET_SECRET, replacement)).isEqualTo(Validity.VALID);
+        assertThat(lostTickets)
+            .noneMatch(lost -> tickets.checkTicket(TICKET_SECRET, lost) == Validity.VALID);
+      }
+    }
+  }
+
+  private Ticket replaceSeat() {
     int phoneId = Ticket.FIRST_MATCH_TICKET_ID + 7;
     executeCommand(new Command.RevokeSeats(List.of(7)));
     executeCommand(new Command.IssueTickets(List.of(phoneId)));
-    return cluster.getOrigin(cluster.getLeaderId()).getTickets().getSerial(phoneId);
+    return cluster
+        .getOrigin(cluster.getLeaderId())
+        .getTickets()
+        .issueTicket(TICKET_SECRET, phoneId, 0);
   }
 
   private void executeCommand(Command command) {
