@@ -35,7 +35,7 @@ class EnvelopeTest {
   void sparseVenueRecoversInTime() throws IOException {
     SeedResult result = runSeed(90817);
 
-    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.FAILOVER);
+    assertThat(result.failures().keySet()).as(result.formatLine()).isEmpty();
   }
 
   private SeedResult runSeed(long seed) throws IOException {

@@ -72,6 +72,20 @@ class ReplacementSupplyTest {
   }
 
   @Test
+  void shouldSendStripesAgainThatAnOutageOfAllLinksHasLost() {
+    network.phones.forEach(phone -> phone.towerConnected = false);
+    network.startLiveSegment();
+    network.runFor(SECOND_US / 4);
+    network.phones.forEach(phone -> phone.towerConnected = true);
+    network.phones.forEach(TestPhone::clearTraffic);
+    network.runFor(SECOND_US / 5);
+
+    assertThat(heads)
+        .flatMap(head -> head.listDownlink(DownlinkMessage.Stripe.class))
+        .anyMatch(stripe -> stripe.quota() > 0 && !stripe.symbols().isEmpty());
+  }
+
+  @Test
   void shouldKeepHeadThroughLossBurstOfAnObservedLength() {
     addLongLossBurst();
     heads.get(0).receiveFilter = frame -> false;

@@ -121,6 +121,13 @@ final class Candidate {
         : 0;
   }
 
+  /** Returns whether heartbeats are missing before {@code next}. A stall only delays them. */
+  boolean hasLostHeartbeatsBefore(Heartbeat next) {
+    long intervalUs = claiming ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US;
+    return reportedAtUs > Times.NEVER_US
+        && next.clockUs() - reportedAtUs > intervalUs + FailoverBudget.SILENCE_US / 2;
+  }
+
   /** Returns whether the newest heartbeat was that of a transmitting phone. */
   boolean isClaiming() {
     return claiming;

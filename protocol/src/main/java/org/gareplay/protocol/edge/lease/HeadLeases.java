@@ -208,6 +208,9 @@ public final class HeadLeases {
     if (heartbeat.claim() != null && !candidate.isClaiming()) {
       table.substitutes.onFirstClaim(nowUs, candidate);
     }
+    if (candidate.hasLostHeartbeatsBefore(heartbeat)) {
+      onLinkRestored(nowUs, session);
+    }
     monitor.addReceptionGap(nowUs, candidate.onHeartbeat(nowUs, heartbeat));
     Duty duty = candidate.getDuty();
     boolean informed = session.getConfirmedAtUs() > candidate.getDutySinceUs();
@@ -228,6 +231,20 @@ public final class HeadLeases {
           peer.compareWith(nowUs, candidate, comparison.advantageDb());
         }
       }
+    }
+  }
+
+  /** Sends again what an outage of a holder's link has lost, a round trip before that would show. */
+  private void onLinkRestored(long nowUs, Session session) {
+    Lease lease = table.findLease(session.phoneId);
+    if (lease == null) {
+      return;
+    }
+    session.forgetAssignment();
+    // The stripes of a silent head have already gone to the others.
+    if (lease.getState() == State.ACTIVE) {
+      session.markTransfersLost(nowUs);
+      table.reportLoss(nowUs, lease);
     }
   }
 

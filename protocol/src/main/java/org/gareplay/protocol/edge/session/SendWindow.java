@@ -62,7 +62,9 @@ public final class SendWindow {
     long byteCount = 0;
     for (Iterator<Transfer> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
       Transfer sent = iterator.next();
-      if (sent.timeUs <= sent.session.getConfirmedAtUs()) {
+      if (sent.timeUs < sent.session.getLostUpToUs()) {
+        iterator.remove();
+      } else if (sent.timeUs <= sent.session.getConfirmedAtUs()) {
         // A slow transfer is confirmed at once, but only a part of it passed within the interval.
         double share = Math.min(1, (double) getIntervalUs() / (nowUs - sent.timeUs));
         confirmed.addLast(new Transfer(sent.session, nowUs, (int) (share * sent.byteCount)));

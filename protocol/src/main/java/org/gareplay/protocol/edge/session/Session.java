@@ -46,6 +46,7 @@ public final class Session {
   private long heardAtUs;
   private long statusRequestedAtUs = Times.NEVER_US;
   private long confirmedAtUs;
+  private long lostUpToUs = Times.NEVER_US;
   private long isolatedAtUs = Times.NEVER_US;
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private long relayedSymbolCount;
@@ -134,6 +135,15 @@ public final class Session {
   void addTransfer(long timeUs, int byteCount) {
     removeTransfersBefore(timeUs - TRANSFER_TIMEOUT_US);
     unconfirmed.addLast(new Transfer(timeUs, byteCount));
+  }
+
+  /** Notes that the unconfirmed video from before {@code nowUs} was lost with the phone's link. */
+  public void markTransfersLost(long nowUs) {
+    lostUpToUs = nowUs;
+  }
+
+  public long getLostUpToUs() {
+    return lostUpToUs;
   }
 
   private void removeTransfersBefore(long timeUs) {
