@@ -10,3 +10,6 @@
 - **Test:** `RelayFaultTest.smallVenue_keepsItsHealthyHeads` and `DownloaderSharesTest.shouldKeepSharesWhileANewPlanHasNoCounts`; both failed before.
 - **Limit:** These fixes alone took `false_takeovers` on 324 small seeds only from 609 to 605. Half of that count is surplus deputies that are dismissed, and an eighth is heads that are dropped without a successor.
   About a sixth is healthy heads that are taken for faulty. See also [returning edges](bug-returning-edge-dismisses-heads.md) and [the final count](bug-k2-late-failovers.md). Real-time edge restarts were not repeated.
+- **Later, on a starved tower:** A head counted as blocked beside a peer without a queue, which had only been sent less: 7 heads in six seeds. A lag of under 3 s now needs a [probe](bug-all-heads-slow-stall-cluster.md).
+  None was removed in four seeds, two of which had failed. `RelayFaultTest.starvedTower_keepsKeyLayersAndHeads` covers it.
+- **Later, after an edge's outage:** Missing reports made a former head look lost, and a deputy was appointed. `LostSubstituteTest.shouldAppointNoDeputyForFormerHeadIfAllReportsStopAfterItsHandover` failed before.

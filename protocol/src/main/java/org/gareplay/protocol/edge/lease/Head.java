@@ -165,7 +165,10 @@ public final class Head {
    * shows in the uplink too, but no path is slower than the failover limit.
    */
   public long getQueueDelayUs(long nowUs) {
-    long lagUs = nowUs - Math.max(Math.max(appointedAtUs, session.getLostUpToUs()), session.getConfirmedAtUs());
+    long lagUs =
+        nowUs
+            - Math.max(
+                Math.max(appointedAtUs, session.getLostUpToUs()), session.getConfirmedAtUs());
     long pathUs =
         lagUs < FailoverBudget.LIMIT_US
             ? 2 * (session.getHeardAtUs() - candidate.getReportedAtUs())

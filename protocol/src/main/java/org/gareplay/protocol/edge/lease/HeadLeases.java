@@ -234,7 +234,9 @@ public final class HeadLeases {
     }
   }
 
-  /** Sends again what an outage of a holder's link has lost, a round trip before that would show. */
+  /**
+   * Sends again what an outage of a holder's link has lost, a round trip before that would show.
+   */
   private void onLinkRestored(long nowUs, Session session) {
     Lease lease = table.findLease(session.phoneId);
     if (lease == null) {
