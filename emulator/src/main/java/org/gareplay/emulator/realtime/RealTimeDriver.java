@@ -155,6 +155,9 @@ final class RealTimeDriver implements Driver {
 
   @Override
   public void setPaused(NodeId node, boolean isPaused) {
+    if (!isPaused) {
+      registry.getProcess(node).markResumed();
+    }
     signalNode(
         node,
         isPaused ? Message.ProcessState.PAUSED : Message.ProcessState.RUNNING,

@@ -2,13 +2,18 @@ package org.gareplay.emulator.realtime;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.gareplay.emulator.realtime.control.HostHealth;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.radio.RadioSession;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.server.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** The medium's record of one incarnation of a node process. */
 final class RemoteProcess {
+  /** A resumed phone has run its overdue timer within this time. */
+  private static final long RESUMPTION_US = 1_000_000;
+
   final Placement placement;
   final int incarnation;
   final boolean wipe;
@@ -42,10 +47,27 @@ final class RemoteProcess {
   /** Describes an exit that the scenario did not cause. */
   @Nullable String exitReason;
 
+  private boolean resuming;
+  private long resumedAtUs = Times.NEVER_US;
+
   RemoteProcess(Placement placement, int incarnation, boolean wipe) {
     this.placement = placement;
     this.incarnation = incarnation;
     this.wipe = wipe;
+  }
+
+  /** Notes the end of a scenario's pause of this process, or of one of its phones. */
+  void markResumed() {
+    resuming = true;
+  }
+
+  /**
+   * Returns the health of a status, without the timers that a scenario's pause may have delayed.
+   */
+  HostHealth takeHealth(long timeUs, HostHealth health) {
+    resumedAtUs = resuming ? timeUs : resumedAtUs;
+    resuming = false;
+    return timeUs - resumedAtUs < RESUMPTION_US ? health.withoutSenderTimers() : health;
   }
 
   boolean isKilled() {

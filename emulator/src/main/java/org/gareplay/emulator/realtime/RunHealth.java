@@ -46,12 +46,12 @@ final class RunHealth {
     }
   }
 
-  void addStatus(NodeId.Kind kind, Message.Status status) {
+  void addStatus(NodeId.Kind kind, Message.Status status, HostHealth health) {
     cpuMsByKind.merge(kind, status.cpuMs(), Long::sum);
-    droppedInputCount += status.health().droppedInputCount();
-    exceptionCount += status.health().exceptionCount();
+    droppedInputCount += health.droppedInputCount();
+    exceptionCount += health.exceptionCount();
     if (status.timeUs() >= warmupUs) {
-      hosts = hosts.mergeWith(status.health());
+      hosts = hosts.mergeWith(health);
     }
   }
 

@@ -92,7 +92,10 @@ final class RunMonitor {
       harness.undoAction(process.placement.listNodes(), OUTSIDE_CRASH);
     }
     restoreProcess(process);
-    health.addStatus(process.placement.id().kind(), status);
+    health.addStatus(
+        process.placement.id().kind(),
+        status,
+        process.takeHealth(status.timeUs(), status.health()));
     registry.sendMessage(process, new Message.Acknowledge(process.eventCount));
   }
 

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.emulator.harness.Histories;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.realtime.control.HostHealth;
 import org.gareplay.emulator.realtime.radio.LagCounter;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
@@ -226,6 +227,19 @@ class EmulationTest {
                       parseScenario(), new EmulationOptions(output, 8, false, false, network)));
     }
     assertThat(output).isEmptyDirectory();
+  }
+
+  @Test
+  void scenariosPauseIsNotReportedAsLag() {
+    HostHealth late =
+        new HostHealth(new LagCounter.Totals(1, 1, 4_000_000), LagCounter.Totals.ZERO, 0, 0, 0);
+    RemoteProcess process = new RemoteProcess(null, 0, false);
+    assertThat(process.takeHealth(1_000_000, late)).isEqualTo(late);
+
+    process.markResumed();
+
+    assertThat(process.takeHealth(5_000_000, late)).isEqualTo(HostHealth.ZERO);
+    assertThat(process.takeHealth(6_000_000, late)).isEqualTo(late);
   }
 
   @Test

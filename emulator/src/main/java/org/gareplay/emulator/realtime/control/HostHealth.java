@@ -21,6 +21,11 @@ public record HostHealth(
   public static final HostHealth ZERO =
       new HostHealth(LagCounter.Totals.ZERO, LagCounter.Totals.ZERO, 0, 0, 0);
 
+  public HostHealth withoutSenderTimers() {
+    return new HostHealth(
+        LagCounter.Totals.ZERO, receptions, droppedInputCount, exceptionCount, clockUncertaintyUs);
+  }
+
   public HostHealth mergeWith(HostHealth other) {
     return new HostHealth(
         senderTimers.mergeWith(other.senderTimers),
