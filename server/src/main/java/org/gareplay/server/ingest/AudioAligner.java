@@ -34,6 +34,10 @@ final class AudioAligner {
   private static final int MAX_PENDING_COUNT = 12_000;
 
   private static final long MAX_THREAD_LAG_US = 1_000_000;
+
+  /** A longer interval between two arrivals means that a packet holds several frames. */
+  private static final long MAX_SINGLE_FRAME_INTERVAL_US = 70_000;
+
   private static final byte[] SILENCE = new byte[MAX_BLOCK_BYTES];
 
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
@@ -46,6 +50,9 @@ final class AudioAligner {
 
   /** How far silence trails the video at least, once audio is absent. */
   private long minSilenceLagUs;
+
+  /** The same, once the source has sent several frames in a packet. */
+  private long minAggregatedLagUs;
 
   private final Deque<Block> pending = new ArrayDeque<>();
   private long nextTimestampUs;
@@ -79,6 +86,11 @@ final class AudioAligner {
   void expectAudio(boolean batched, @Nullable FragmentTracker tracker) {
     minSilenceLagUs = batched ? baseTimeoutUs : minTimeoutUs;
     fragments = tracker;
+  }
+
+  /** Declares that a source which aggregates frames may hold them for {@code maxPacketUs}. */
+  void expectLongPackets(long maxPacketUs) {
+    minAggregatedLagUs = maxPacketUs + LOOKAHEAD_US;
   }
 
   /** While pictures outrun real time, ffmpeg's audio thread can trail them by a second of video. */
@@ -156,7 +168,8 @@ final class AudioAligner {
     if (fragments != null) {
       lagUs = pending.isEmpty() ? fragments.getSoundDelayUs() + extraTimeoutUs : lagUs;
     } else if (live && endUs - getWaitStartUs() > getSilenceTimeoutUs() + extraTimeoutUs) {
-      lagUs = Math.max(minSilenceLagUs, getIntervalTimeoutUs()) - LOOKAHEAD_US;
+      long packetUs = longestIntervalUs > MAX_SINGLE_FRAME_INTERVAL_US ? minAggregatedLagUs : 0;
+      lagUs = Math.max(Math.max(minSilenceLagUs, packetUs), getIntervalTimeoutUs()) - LOOKAHEAD_US;
     }
     writeSilence(endUs - Math.min(lagUs, Synchroniser.MAX_AUDIO_LAG_US), output);
   }

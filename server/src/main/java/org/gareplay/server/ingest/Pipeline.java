@@ -172,6 +172,9 @@ final class Pipeline implements AutoCloseable {
     if (hasAudio()) {
       synchroniser.expectAudio(decoder.getSource().hasBatchedAudio());
     }
+    if (source.isRtp() && hasAudio()) {
+      synchroniser.expectRtp();
+    }
     if (decoder.getSource().isContinuous()) {
       synchroniser.expectContinuousTimestamps();
     }

@@ -15,6 +15,9 @@ final class Synchroniser {
   /** Longer than the 350 ms of audio that an MPEG-TS muxer may collect in one packet. */
   private static final long MAX_LIVE_AUDIO_TIMEOUT_US = 500_000;
 
+  /** ffmpeg's RTSP muxer collects audio for 0.7 s by default, and a frame more. */
+  private static final long MAX_RTP_PACKET_US = 750_000;
+
   /** Covers the scheduling of ffmpeg's audio and video threads. */
   private static final long MIN_LIVE_AUDIO_TIMEOUT_US = 150_000;
 
@@ -78,6 +81,11 @@ final class Synchroniser {
   /** See {@link AudioAligner#expectAudio}. Must precede the first frame. */
   void expectAudio(boolean batched) {
     audio.expectAudio(batched, fragments);
+  }
+
+  /** Declares an RTP source, in which the small frames of a pause can fill a packet slowly. */
+  void expectRtp() {
+    audio.expectLongPackets(MAX_RTP_PACKET_US);
   }
 
   /** Reports the real time since the latest audio, or else since the first frame. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays 30 s of a live source whose pictures and audio blocks hold their true capture times. */
 class SynchroniserTest {
@@ -37,6 +38,8 @@ class SynchroniserTest {
   private boolean separateFragments;
   private int trackCount = 2;
   private boolean batched;
+  private boolean rtp;
+  private LongPredicate audioWithheld = timeUs -> false;
   private long audioAgeUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
@@ -151,6 +154,36 @@ class SynchroniserTest {
   }
 
   @Test
+  void keepsAnRtpPacketThatTakesLongToFill() throws IOException {
+    rtp = true;
+    picturesPerAudioPacket = 3;
+    audioWithheld = timeUs -> timeUs > 5 * SECOND_US && timeUs < 5_700_000;
+    playSource();
+    for (long timeMs = 0; timeMs < 28_000; timeMs += 20) {
+      assertSoundInSync(timeMs, 15);
+    }
+  }
+
+  @Test
+  void absentRtpAudioOfSingleFramesDelaysVideoByAtMostHalfASecond() throws IOException {
+    checkDelayOfAbsentRtpAudio();
+  }
+
+  @Test
+  @ExpectedToFail("Absent sound cannot be told from a packet that is still being filled")
+  void absentRtpAudioOfAggregatedFramesDelaysVideoByAtMostHalfASecond() throws IOException {
+    picturesPerAudioPacket = 3;
+    checkDelayOfAbsentRtpAudio();
+  }
+
+  private void checkDelayOfAbsentRtpAudio() throws IOException {
+    rtp = true;
+    audioPresent = timeUs -> timeUs < 6 * SECOND_US;
+    playSource();
+    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < 500);
+  }
+
+  @Test
   void waitsForTheAudioThreadDuringABurst() throws IOException {
     audioAgeUs = 0;
     picturesPerAudioPacket = 30;
@@ -209,7 +242,10 @@ class SynchroniserTest {
     if (fragmented) {
       synchroniser.expectFragments(fragments);
     }
-    synchroniser.expectAudio(batched);
+    synchroniser.expectAudio(batched || rtp);
+    if (rtp) {
+      synchroniser.expectRtp();
+    }
     synchroniser.setAudioAge(audioAgeUs);
     long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
@@ -220,6 +256,7 @@ class SynchroniserTest {
       }
       long blockUs;
       while (index % picturesPerAudioPacket == 0
+          && !audioWithheld.test(nowUs)
           && (blockUs = sampleCount * SECOND_US / SAMPLE_RATE) + audioDelayUs <= nowUs) {
         if (audioPresent.test(blockUs)) {
           synchroniser.addAudio(audioClock.applyAsLong(blockUs), createBlock(blockUs));
