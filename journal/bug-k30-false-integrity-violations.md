@@ -13,3 +13,7 @@
 **The same false alarm in real time.** `emulate` on a single core reported 84 integrity violations. With round trips of seconds, the publisher corrected its clock, the origin took that for a pause and left
 number 50 unused, and every later hash was off by one. In real time, each capture now waits up to 60 s for the origin's number. Numbers may only rise, so reordered or repeated video still breaks integrity,
 and `simulate` still accepts no unused number. `SegmentNumberingTest` has all three cases.
+An independent review found that the first version accepted a jump of any size; the limit is now 60 s of video.
+
+**And after a long outage.** The origin leaves 12 hours of numbers unused after 8 minutes without a log entry, and `simulate` reported every later segment as a violation.
+The harness now expects that jump (`ServerFaultSimulationTest.longOutageOfTheOrigin_keepsTheHistoryInTheOriginsNumbers`).

@@ -31,6 +31,9 @@ final class CameraFeed {
   /** Without {@link Driver#hasExactTime}, a capture waits this long for the origin's number. */
   private static final long NUMBERING_TIMEOUT_US = 60_000_000;
 
+  /** After an outage of this length, the origin may leave hours of numbers unused. */
+  private static final long LONG_OUTAGE_US = 480_000_000;
+
   /** A segment that is being captured, and its chunks so far. */
   private record Capture(int slot, long startUs, List<CaptureChunk> chunks) {}
 
@@ -56,8 +59,13 @@ final class CameraFeed {
   /** The captures whose numbers the origin may still raise, oldest first. */
   private final List<HistoryEvent.Captured> provisionalCaptures = new ArrayList<>();
 
-  /** Captures from this time on stay provisional until one of them is published. */
-  private long matchTimeLostAtUs = Long.MAX_VALUE;
+  /** Numbers may jump by any amount in captures from this time on, so those stay provisional. */
+  private long jumpStartUs = Long.MAX_VALUE;
+
+  /** No jump follows the publication of a capture from after this time. */
+  private long jumpEndUs = Long.MAX_VALUE;
+
+  private long lastPublicationUs;
 
   CameraFeed(RunContext context, int streamIndex) throws IOException {
     this.context = context;
@@ -77,8 +85,13 @@ final class CameraFeed {
   /** Handles the loss of match time on all nodes. It then jumps ahead, and so do the numbers. */
   void onMatchTimeLost() {
     if (!startedSegments.isEmpty()) {
-      matchTimeLostAtUs = Math.min(matchTimeLostAtUs, context.getNowUs() + 1);
+      expectJump();
     }
+  }
+
+  private void expectJump() {
+    jumpStartUs = Math.min(jumpStartUs, context.getNowUs() + 1);
+    jumpEndUs = Long.MAX_VALUE;
   }
 
   /** Returns the time of the first capture that the history still lacks. */
@@ -88,14 +101,24 @@ final class CameraFeed {
 
   /** Learns the origin's numbers from a provisional capture that is published. */
   void onPublished(int segment, String sha256) {
+    lastPublicationUs = context.getNowUs();
+    if (jumpStartUs != Long.MAX_VALUE) {
+      // The spool's backlog keeps its numbers, and the first new segment follows it.
+      jumpEndUs = Math.min(jumpEndUs, lastPublicationUs + 1000L * encoding.segmentMs());
+    }
     provisionalCaptures.stream()
         .filter(captured -> captured.renditions().get(0).sha256().equals(sha256))
         .findFirst()
         .ifPresent(
             captured -> {
-              raiseNumbers(segment - captured.segment());
-              if (captured.timeUs() >= matchTimeLostAtUs) {
-                matchTimeLostAtUs = Long.MAX_VALUE;
+              int jump = segment - captured.segment();
+              if (captured.timeUs() >= jumpStartUs
+                  || 1000L * encoding.segmentMs() * jump <= NUMBERING_TIMEOUT_US) {
+                raiseNumbers(jump);
+              }
+              if (captured.timeUs() > jumpEndUs) {
+                jumpStartUs = Long.MAX_VALUE;
+                jumpEndUs = Long.MAX_VALUE;
               }
               confirmCaptures(Math.max(captured.timeUs(), getConfirmationLimitUs()));
             });
@@ -126,7 +149,7 @@ final class CameraFeed {
   /** Returns the time of the latest capture that needs no publication to confirm its number. */
   private long getConfirmationLimitUs() {
     long timeoutUs = context.driver.hasExactTime() ? 0 : NUMBERING_TIMEOUT_US;
-    return Math.min(context.getNowUs() - timeoutUs, matchTimeLostAtUs - 1);
+    return Math.min(context.getNowUs() - timeoutUs, jumpStartUs - 1);
   }
 
   /** Writes the provisional captures up to {@code limitUs} to the history. */
@@ -265,6 +288,9 @@ final class CameraFeed {
             Hashes.describeRenditions(whole));
     capturedSegments.put(captured.segment(), captured);
     provisionalCaptures.add(captured);
+    if (context.getNowUs() - lastPublicationUs >= LONG_OUTAGE_US - 1000L * encoding.segmentMs()) {
+      expectJump();
+    }
     confirmCaptures(getConfirmationLimitUs());
   }
 

@@ -3,6 +3,7 @@ package org.gareplay.emulator.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.media.LayerChunk;
@@ -29,6 +30,16 @@ class SegmentNumberingTest extends HarnessFixture {
   @Test
   void unusedNumberInVirtualTime_breaksIntegrity() throws IOException {
     assertThat(publishCaptures(0, 1, -1, 2, 3)).hasSize(2);
+  }
+
+  @Test
+  void overAMinuteOfUnusedNumbersInRealTime_breaksIntegrity() throws IOException {
+    driver.exactTime = false;
+    int[] captureIndexes = new int[33];
+    Arrays.fill(captureIndexes, 1, 32, -1);
+    captureIndexes[32] = 1;
+
+    assertThat(publishCaptures(captureIndexes)).hasSize(1);
   }
 
   @Test

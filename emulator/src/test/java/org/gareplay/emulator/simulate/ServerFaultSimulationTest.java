@@ -125,6 +125,20 @@ class ServerFaultSimulationTest extends SimulationFixture {
     Simulation.runSimulation(scenario, outputDirectory, 1);
   }
 
+  @Test
+  void longOutageOfTheOrigin_keepsTheHistoryInTheOriginsNumbers() throws IOException {
+    Scenario scenario =
+        createSmallScenario(
+            "duration_s=680",
+            "layout.0.phones=2",
+            "streams.0.mbps=0.2",
+            "events=[{'at_s':15,'duration_s':640,'action':'crash','target':{'role':'origin'}}]");
+
+    assertThat(Simulation.runSimulation(scenario, outputDirectory, 1).formatViolations()).isEmpty();
+    assertThat(readEvents(HistoryEvent.Published.class))
+        .anyMatch(published -> published.segment() > 20_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {200, 2000})
   void outageOfAllServersAndCameras_keepsTheHistoryInTheOriginsNumbers(int segmentMs)
