@@ -11,6 +11,8 @@ One fix at a time was reverted, and `OriginCampaignTest.shouldLoseNothingWhileDi
 | The same for segment files | 2 |
 | [An exclusion counts only if the replica's own intact log agrees](bug-stale-exclusion-loses-data.md) | 2 |
 
+With all fixes, seeds 0 to 1,499 pass in each of the three variants, at 06343d9b.
+
 ## Leads of the code review
 
 | Lead | Result |
