@@ -28,7 +28,7 @@
   |---|---|---|
   | 33 of 40 phones return after a minute | 29.1 s | 27.3 s; 27.4 s in an earlier build |
   | `overlapping-clips:basic` | 32.4 s of connected time | 20.4 s |
-  | Seed 90817 | 32.4 s | 24.0 s |
+  | Seed 90817 | 32.4 s | 19.4 s; 24.0 to 28.8 s in four earlier builds |
 
   The crowd's channel is full: of 2,200 frames a second, live video needs about 770, and the backlog is 21,300 symbols at 68 % delivery. The radio alone thus needs 22 s.
 - **Open:** A block with three slots gets two heads, because the last slot serves live top-ups.

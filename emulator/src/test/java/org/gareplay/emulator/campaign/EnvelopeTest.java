@@ -12,6 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -36,6 +37,15 @@ class EnvelopeTest {
     SeedResult result = runSeed(90817);
 
     assertThat(result.failures().keySet()).as(result.formatLine()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "After a replay, live video returns to a rendition that a tenth of a block misses")
+  void venueWithScatteredBlockRecovers() throws IOException {
+    SeedResult result = runSeed(960305);
+
+    assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
   private SeedResult runSeed(long seed) throws IOException {
