@@ -10,3 +10,5 @@
 - **Test:** `SourceRecoveryTest.reconnectsToALiveSourceWithAPlaceholderLength`, `opensAPictureWhoseUrlHasAQuery`,
   `SourceRecoveryTest.resumesAnInterruptedDownloadOrFails`, `endsWithARecordingThatStartsBetweenKeyFrames`.
 - **Cost:** One ffprobe at the first end of a live HTTP source, also after an error. MPEG-TS from a server without ranges still starts again, with a warning.
+- **Still open:** On ffmpeg 9, the MP4 case of the placeholder test fails. The likely cause: that version also reports an error during demuxing at the end of whole MP4 without a size,
+  so `DecoderLog` ignores that line for all MP4. Ignoring it only if the size is unknown has not been tried.
