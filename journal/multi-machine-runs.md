@@ -358,3 +358,9 @@ was downloaded from each replica. **None of the 11,256 downloads was missing or 
 from the replica's manifest. Each clip was compared with the JSON of its acknowledgement, and with the hash of its MP4 file just after the cut.
 
 In a rehearsal on one machine, the comparison reported an altered segment hash, an altered clip hash and an invented segment number.
+
+## Power cuts on one machine
+
+`scripts/test-power-loss` repeats those five cuts in network namespaces. Each replica continues from a copy of its ext4 image, so it also loses directory entries that were not synced.
+At 5475fa3e, each replica served all 900 acknowledged segments and 107 clips. Only the top rendition is compared, and clips by their fields.
+With `fsync` replaced by a no-op through `ORIGIN_PRELOAD`, the test fails: replica 0 lacked 48 segments, and had other bytes for 440.

@@ -34,3 +34,14 @@ The 123 simulations have not all run on one build, and none on the final one.
 | Before these fixes | 38 outside CI's slice | `overlapping-clips:basic` |
 | With the fixes for crowds and forged feedback | The slice's 24 | None |
 | Also with those for slow downlinks | 17 of the slice, `congested-edge-crash:basic` and `overlapping-clips:basic` | [`overlapping-clips:basic`](bug-k4-late-recovery.md) |
+
+## stand.json at 2a5d2172
+
+Seeds 1 to 3, alternately with 1b9a51d0 on an idle machine. Every segment played in full, at the same bitrate, without a violation.
+
+| | 1b9a51d0 | 2a5d2172 |
+|---|---|---|
+| `wait_p99_ms` | 192 to 195 | 188 to 198 |
+| `tower_copies` | 0.196 to 0.199 | 0.196 |
+| `control_airtime_share` | 0.0165 to 0.0169 | 0.0170 to 0.0174 |
+| `false_takeovers` | 0 | 5 to 6, not traced |
