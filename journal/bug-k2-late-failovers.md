@@ -5,7 +5,7 @@
 - **Method:** Campaign seeds with at most 60 phones and a fault of a phone, cut a few seconds after the last such fault, with sampled payloads. The causes were traced on 324 seeds from 810,001.
   The table has 238 other seeds from 815,001. Their first traces led to one change, the copy for each deputy. Both rows use the clock for [quiet scenes](bug-quiet-scene-failover.md).
 - **Open:** The gain is within the noise: every change to the protocol redraws which seeds miss, and four builds in between had 14, 10, 13 and 10 such seeds. The later row also includes the fixes to recovery.
-- **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink` and `RelayFaultTest.headsThatCrashOnAnOvercrowdedChannel_areReplacedWithinOneSecond`.
+- **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink`.
 
 | Build | Losses | Late failovers | Seeds with one | False takeovers | `motion_share` | `played_mbps` |
 |---|---|---|---|---|---|---|
@@ -38,3 +38,17 @@ Three of five heads of 100 phones fail within 2 s, with segments of 2 s and of 2
 | Walk at 3 m/s | c0a4235f | 40 | 0 | Handed over in time |
 | Cut | c0a4235f | 40 | **1** | 850 ms |
 | Cut | With the fix for [collisions](bug-colliding-deputies.md) | 40 | 0 | 850 ms |
+
+## The early handover of lost radios
+
+A deputy for a mute or deaf head began after 820 ms, and got stripes a round trip later. The edge now hands such a head over after about 400 ms, and an appointee gets its slot at once.
+`ReplacementSupplyTest.shouldStripeToSuccessorOfLostRadioBeforeAnyTakeover` failed before. A fixed timeout with a dismissal raised the false takeovers to 777, so the timeout follows the block's bursts of loss.
+The table has the 238 seeds above, whose traces guided the changes. The gain is within the noise: builds in between had 10 to 15 seeds with a late failover.
+
+| Build | Losses | Late failovers | Seeds with one | False takeovers | `motion_share` | `played_mbps` |
+|---|---|---|---|---|---|---|
+| b1aa4f08 | 872 | 26 | 13 | 420 | 0.874 | 2.21 |
+| 54e732d5, with the fixes to recovery | 870 | 15 | 10 | 420 | 0.883 | 2.23 |
+
+Of 67 unseen seeds, 960011, 960025, 960185, 960248 and 960398 missed failover. They are untraced, as are `overlapping-clips:short` (1,656 ms) and a tower cut of three heads at a delay of 80 to 160 ms
+(up to 1.15 s in 4 of 50 seeds, against 2 at b1aa4f08). No remaining miss was shown to be unavoidable. The [overcrowded channel](bug-k3-overcrowded-channel.md) is mostly fixed.

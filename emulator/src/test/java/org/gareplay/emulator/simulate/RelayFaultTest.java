@@ -126,6 +126,51 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
+  @ExpectedToFail("Heads fill their turns with repair for a sender that claims impossible deficits")
+  void headsThatCrashBesideForgedFeedback_areReplacedWithinOneSecond() throws IOException {
+    runSampledScenario(
+        readScenario(
+            "cluster",
+            "seed=9112",
+            "duration_s=24",
+            "layout=[{'shape':'grid','columns':2,'rows':1,'width_m':8,'height_m':8,'phones':[35,20]}]",
+            "streams=[{'name':'live','mbps':3}]",
+            "events=[{'at_s':8,'action':'forge','kinds':['feedback'],'target':{'role':'member','count':1}},{'at_s':14.5,'duration_s':3,'action':'crash','target':{'role':'head','count':2}}]"));
+  }
+
+  @Test
+  @ExpectedToFail("It learns of its handover only after its queue, and its loss is not covered")
+  void formerSlowHeadThatFallsMute_isReplacedWithinOneSecond() throws IOException {
+    runSampledScenario(
+        readScenario(
+            "cluster",
+            "seed=2",
+            "warmup_s=5",
+            "origin={'replicas':1}",
+            "duration_s=17",
+            "layout=[{'shape':'disc','radius_m':10,'phones':18}]",
+            "streams=[{'name':'live','mbps':1,'segment_ms':2000}]",
+            "events=[{'at_s':7.41,'target':{'role':'head','count':3},'label':'a','action':'set','values':{'phones.downlink_mbps':0.1}},{'at_s':10.4,'target':{'label':'a'},'action':'cut','links':['radio_tx']}]",
+            "tower={'downloader_limit':5,'delay_ms':[20,40]}"));
+  }
+
+  @Test
+  @ExpectedToFail("The slow head and its needless deputy hold the last downloader slots")
+  void successorOfASlowHead_isReplacedWithinOneSecond() throws IOException {
+    runSampledScenario(
+        readScenario(
+            "cluster",
+            "seed=2",
+            "warmup_s=5",
+            "origin={'replicas':1}",
+            "duration_s=17",
+            "layout=[{'shape':'disc','radius_m':10,'phones':18}]",
+            "streams=[{'name':'live','mbps':1,'segment_ms':2000}]",
+            "events=[{'at_s':7.6,'target':{'role':'head','count':2},'label':'a','action':'set','values':{'phones.downlink_mbps':0.02}},{'at_s':10.2,'target':{'role':'head','count':3},'action':'cut','links':['tower']}]",
+            "tower={'downloader_limit':5,'delay_ms':[20,40]}"));
+  }
+
+  @Test
   void smallVenue_keepsItsHealthyHeads() throws IOException {
     Report report =
         runScenario(
