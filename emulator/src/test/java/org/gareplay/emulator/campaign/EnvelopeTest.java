@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.gareplay.emulator.experiment.ScenarioRunner;
 import org.gareplay.emulator.simulate.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -16,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("long-simulation")
 class EnvelopeTest {
   @TempDir Path directory;
 

@@ -29,9 +29,11 @@ import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long-simulation")
 class MatchDayTest {
   @TempDir private Path directory;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.gareplay.emulator.report.Report;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds the shipped scenarios to their targets, on seed 1. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("long-simulation")
 class ScenarioTargetTest extends SimulationFixture {
   /** Enables the other scenarios of 1,000 phones, which need several core-minutes each. */
   private static final String LARGE_PROPERTY = "gareplay.largeScenarios";
