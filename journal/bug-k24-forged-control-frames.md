@@ -6,9 +6,9 @@
   (`AudienceTest.shouldReplaceHeadThatAlwaysWithholdsHalf`, which failed before).
 - **Forged feedback:** Three of 20 phones cut `full_share` to 0.57. They claimed a gain from every slower rate, which led from 36 to 9 Mbit/s; they reported misses; and they named members, whose frames collided with the heads'.
   The edge now disregards a minority's delivery if the claimed gain fails to appear, and its misses if it never asked for the video. Members ignore a sender that claims more than a generation has. Five seeds now play in full.
-- **The request budget:** Two alternating senders silenced all neighbours. A sender that keeps exceeding the budget is no longer counted.
-- **Changing addresses** looked like a crowd that had spent the budget; a phone without a tower link then skipped. No rule can tell the two apart, so each request beyond the budget now earns every hearer
-  a hundredth of a request, divided by the blocks in range. A crowd that keeps to the budget earns nothing, and the credit is capped, so that a larger crowd cannot feed itself.
+- **The request budget:** Two alternating senders silenced all neighbours. A sender that keeps exceeding the budget only slows them.
+- **Open, changing addresses:** They look like a crowd that has spent the budget, and a phone without a tower link then skips. A share of the excess for each phone fixed that,
+  but [let requests grow with the crowd](bug-request-rate-grows-with-crowd.md), and was undone.
 - **Open, without a fix:** An imitator runs the honest protocol and discards frames at random. Every edge and neighbour then sees what it would see of a weak phone, so any rule treats both alike, and weak ones need the lower rendition.
   One phone alone is disregarded, and each imitator needs a ticket.
 - **Open, frames under a head's address:** In virtual time, forged video and reports kept a mute head appointed for the whole 15 s, and delayed a crashed one's replacement from 0.4 to 1.2 s. The other heads repaired, and every segment played in full.
@@ -17,7 +17,5 @@
   It changes every head's frame, the assignment and the lease rules, and was not built. Equal errors under forged addresses still need the edge's checksums.
 - **Failed attempts:** Ignoring senders of over 30 requests per second missed the forgers, of which members hear about 20; honest phones in sparse venues send as many.
 - **Test:** `RelayFaultTest.forgedFeedback_keepsTheRendition`, which failed before; `DeliveryLedgerTest`, `ContentionBudgetTest`, `MemberRelayTest`.
-  `ForgedFrameTest.shouldRepairPhoneWithoutTowerLinkBesideRequestsUnderChangingAddresses` failed before. A test in `LadderTest` demanded silence beside 40 senders at seven times the budget, which is this attack; it now demands exactly the phone's share.
-  Expected to fail: `RateControlTest.shouldKeepRenditionBesidePhonesThatImitateWeakOnes`, and two tests in `ForgedFrameTest`.
+  Expected to fail: `RateControlTest.shouldKeepRenditionBesidePhonesThatImitateWeakOnes`, three tests in `ForgedFrameTest`, and one in `ContentionBudgetTest`.
 - **Cost:** An honest phone whose channel worsens just as the rate falls can be left out of the quantiles for 30 s.
-  The share changed no figure of shadowed-dense.json (2 seeds), shadowed-members.json or arena-20mhz.json with 10 phones per block (1 seed each). A full bowl was not measured.

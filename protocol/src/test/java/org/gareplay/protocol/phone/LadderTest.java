@@ -166,9 +166,8 @@ class LadderTest {
     assertThat(listFeedback()).isNotEmpty();
   }
 
-  /** Its share of 30 requests per second is one report in these 4 s. */
   @Test
-  void shouldSendOnlyItsShareWhileNeighboursExceedBudget() {
+  void shouldNotReportWhileNeighboursUseUpBudget() {
     startHeads(1, IDLE_BEACON.withSpareAirtime(new SpareAirtime(10, 0)));
     FrameBody.Feedback request =
         new FrameBody.Feedback(
@@ -193,7 +192,7 @@ class LadderTest {
     receiveNextSegment(3);
     network.runFor(SEGMENT_US);
 
-    assertThat(listFeedback()).hasSize(1);
+    assertThat(listFeedback()).isEmpty();
   }
 
   @Test

@@ -2,13 +2,11 @@ package org.gareplay.protocol.phone.link;
 
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.time.Times;
 
 /**
  * Limits the frames outside the turns to the airtime that the coordinator grants. Each phone counts
  * the requests that it hears as well as its own, so their rate does not grow with the crowd.
- *
- * <p>Addresses are not authenticated, so a sender can exceed the budget as if it were a crowd.
- * Requests beyond the budget therefore earn each phone that hears them a share of as many.
  */
 public final class ContentionBudget {
   /**
@@ -28,29 +26,42 @@ public final class ContentionBudget {
   /** Honest phones exceed the budget only by what they do not hear, and far less often. */
   private static final int MAX_EXCESS_RATE = 20;
 
-  /** The assumed crowd. With fewer phones, each gets less than its share of the excess. */
-  private static final int PHONES_PER_BLOCK = 100;
+  /**
+   * Beside flooding senders, a phone's requests are this far apart. At a quarter of {@link
+   * #MAX_EXCESS_RATE}, its neighbours keep counting them.
+   */
+  private static final long FLOODED_INTERVAL_US = 4 * 1_000_000 / MAX_EXCESS_RATE;
 
-  /** Excess requests earn credit up to this multiple of the budget, which bounds a larger crowd. */
-  private static final double MAX_CREDITED_FACTOR = 1.25;
+  /** A count of requests that drains at the granted rate. */
+  private final class RequestCounter {
+    private double usedCount;
+    private long updatedAtUs;
+
+    boolean hasRoom() {
+      return getUsedCount() < BURST_COUNT;
+    }
+
+    void addRequest() {
+      usedCount = Math.min(2 * BURST_COUNT, getUsedCount() + 1);
+      updatedAtUs = timer.getNowUs();
+    }
+
+    private double getUsedCount() {
+      return Math.max(0, usedCount - getRequestRate() * (timer.getNowUs() - updatedAtUs) / 1e6);
+    }
+  }
 
   private final LocalTimer timer;
-  private final Locality locality;
+  private final RequestCounter allRequests = new RequestCounter();
+  private final RequestCounter requestsWithoutFloods = new RequestCounter();
   private final FloodDetector excessRequests = new FloodDetector(MAX_EXCESS_RATE);
   private SpareAirtime granted = SpareAirtime.UNLIMITED;
   private double minShare;
-  private double usedCount;
-  private long updatedAtUs;
+  private long requestedAtUs = Times.NEVER_US;
   private int lastSenderId = -1;
 
-  /** At 1, this phone may send one request although the budget is spent. */
-  private double credit;
-
-  private long creditedAtUs;
-
-  public ContentionBudget(LocalTimer timer, Locality locality) {
+  public ContentionBudget(LocalTimer timer) {
     this.timer = timer;
-    this.locality = locality;
   }
 
   public void setGranted(SpareAirtime granted) {
@@ -78,52 +89,36 @@ public final class ContentionBudget {
 
   /** Returns whether a request may be sent now. */
   public boolean hasRoom() {
-    return !isClosed() && (credit >= 1 || !isSpent());
-  }
-
-  private boolean isSpent() {
-    return getUsedCount() >= BURST_COUNT;
+    return !isClosed()
+        && (allRequests.hasRoom()
+            || (requestsWithoutFloods.hasRoom()
+                && timer.getNowUs() - requestedAtUs >= FLOODED_INTERVAL_US));
   }
 
   /**
-   * Counts an overheard request. A run from one sender counts once, and a flooding sender not at
-   * all, so that a few phones cannot silence the others.
+   * Counts an overheard request. A run from one sender counts once, and a flooding sender only
+   * slows this phone's requests, so that a few phones cannot silence the others.
    */
   public void onRequestOverheard(int senderId) {
     boolean flooding = excessRequests.isFlooding(timer.getNowUs(), senderId);
-    if (flooding || isClosed() || isSpent()) {
+    if (flooding || isClosed() || !allRequests.hasRoom()) {
       excessRequests.countRequest(timer.getNowUs(), senderId);
     }
-    if (!flooding && senderId != lastSenderId) {
-      updateCredit();
-      incrementUsedCount();
+    if (senderId != lastSenderId) {
       lastSenderId = senderId;
-    }
-  }
-
-  private void updateCredit() {
-    if (isSpent()) {
-      double maxCount =
-          MAX_CREDITED_FACTOR * getRequestRate() * (timer.getNowUs() - creditedAtUs) / 1e6;
-      credit += Math.min(1, maxCount) / (PHONES_PER_BLOCK * locality.getNearbyBlockCount());
-      creditedAtUs = timer.getNowUs();
+      allRequests.addRequest();
+      if (!flooding) {
+        requestsWithoutFloods.addRequest();
+      }
     }
   }
 
   /** Counts a request of this phone, which ends the run of the previous sender. */
   public void countRequest() {
     lastSenderId = -1;
-    credit = 0;
-    incrementUsedCount();
-  }
-
-  private void incrementUsedCount() {
-    usedCount = Math.min(2 * BURST_COUNT, getUsedCount() + 1);
-    updatedAtUs = timer.getNowUs();
-  }
-
-  private double getUsedCount() {
-    return Math.max(0, usedCount - getRequestRate() * (timer.getNowUs() - updatedAtUs) / 1e6);
+    requestedAtUs = timer.getNowUs();
+    allRequests.addRequest();
+    requestsWithoutFloods.addRequest();
   }
 
   private double getRequestRate() {

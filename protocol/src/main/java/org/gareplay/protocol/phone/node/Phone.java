@@ -109,7 +109,7 @@ public final class Phone implements PhoneNode {
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
     heads = new HeadActivity(timer);
-    budget = new ContentionBudget(timer, locality);
+    budget = new ContentionBudget(timer);
     ladder =
         new Ladder(
             timer, random, locality, heads, budget, edge.getRoundTrip(), this::getPlayoutDelayUs);
