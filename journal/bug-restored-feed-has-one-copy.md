@@ -6,4 +6,4 @@
 - **Fix:** A replica that starts without the recordings of an approved feed collects them as soon as it is current, and repeats that until both peers have answered.
   `/healthz` waits for the reachable peers' copies, for up to ten attempts.
 - **Test:** `FeedBackupTest`, in which the restored replica stops.
-- **Cost:** A second fault before that copy has finished still loses the unsaved pieces, because the log does not name them.
+- **Cost:** This left [a second fault during the copy](bug-feed-lost-in-second-fault.md) open.

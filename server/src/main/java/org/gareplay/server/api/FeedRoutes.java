@@ -53,12 +53,12 @@ final class FeedRoutes implements AutoCloseable {
     forwarder = new PeerForwarder(replica, List.of("Content-Type", "Retry-After", AGE_HEADER));
     replicator = new RecordingReplicator(replica, forwarder);
     host = new FeedHost(replica, replicator);
-    repair = new RecordingRepair(replica, replicator);
+    repair = new RecordingRepair(replicator);
   }
 
-  /** See {@link RecordingRepair#isCopying}. */
-  boolean isCopyingRecordings() {
-    return repair.isCopying();
+  /** See {@link RecordingRepair#findProblem}. */
+  @Nullable String findRecordingProblem() {
+    return repair.findProblem();
   }
 
   void addRoutes(ApiRouter router) {

@@ -39,6 +39,7 @@ public final class OriginServer implements AutoCloseable {
     Path temporaryDirectory = options.getTemporaryDirectory();
     Directories.deleteRecursively(temporaryDirectory);
     Files.createDirectory(temporaryDirectory);
+    feeds = new FeedRoutes(replica);
     SegmentReader downloads = new SegmentReader(replica);
     VenueFile.Node node = options.venue().origins().get(options.replicaId());
     http =
@@ -48,7 +49,6 @@ public final class OriginServer implements AutoCloseable {
             options.keys(),
             config -> config.http.prefer405over404 = true);
     router = new ApiRouter(http, replica);
-    feeds = new FeedRoutes(replica);
     feeds.addRoutes(router);
     new StreamRoutes(replica, downloads).addRoutes(router);
     new ClipRoutes(replica).addRoutes(router);
@@ -57,8 +57,7 @@ public final class OriginServer implements AutoCloseable {
     new TicketRoutes(replica).addRoutes(router);
     addServerRoutes();
     registerMeters(http.getRegistry());
-    http.setHealthCheck(
-        () -> replica.getStatus().problem() == null && !feeds.isCopyingRecordings());
+    http.setHealthCheck(() -> getStatus().problem() == null);
     http.start();
   }
 
@@ -73,8 +72,14 @@ public final class OriginServer implements AutoCloseable {
     }
   }
 
+  private OriginStatus getStatus() {
+    OriginStatus status = replica.getStatus();
+    String problem = status.problem() == null ? feeds.findRecordingProblem() : null;
+    return problem == null ? status : status.withCopyingProblem(problem);
+  }
+
   private void addServerRoutes() {
-    router.addMonitorRoute("status", context -> context.json(replica.getStatus()));
+    router.addMonitorRoute("status", context -> context.json(getStatus()));
     router.addOperatorRoute(
         "POST keys/rotate",
         context -> {
@@ -115,7 +120,7 @@ public final class OriginServer implements AutoCloseable {
             "edges", OriginStatus::edgeCount);
     gauges.forEach(
         (name, value) ->
-            Gauge.builder("gareplay.origin." + name, () -> value.applyAsDouble(replica.getStatus()))
+            Gauge.builder("gareplay.origin." + name, () -> value.applyAsDouble(getStatus()))
                 .register(registry));
     FunctionCounter.builder(
             "gareplay.origin.segments", replica, source -> source.getStatus().segmentCount())

@@ -34,6 +34,11 @@ public final class RecordingBackup {
     }
   }
 
+  /** Returns whether the replica of {@code dataDirectory} had copied its peers' recordings. */
+  public static boolean isComplete(Path dataDirectory) {
+    return !MissingRecordings.isMarked(dataDirectory);
+  }
+
   /** Returns the total size of the usable recordings in a data directory or backup. */
   public static long countBytes(Path directory) throws IOException {
     return new RecordingStore(directory)

@@ -10,11 +10,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.gareplay.server.api.MissingRecordings.Source;
 import org.gareplay.server.api.StoredRecording.Checkpoint;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
@@ -32,13 +34,14 @@ final class RecordingReplicator implements AutoCloseable {
 
   private record Destination(StoredRecording recording, int peerId) {}
 
-  /** Calls a peer, and returns the size of its copy. */
-  private interface Transfer {
-    long runTransfer(long copiedBytes) throws IOException, InterruptedException;
+  /** Calls a peer, and returns its answer, such as the size of its copy. */
+  private interface Transfer<T> {
+    T runTransfer(long copiedBytes) throws IOException, InterruptedException;
   }
 
   private final OriginReplica replica;
   private final RecordingStore store;
+  private final MissingRecordings missing;
   private final PeerForwarder peers;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("feed-replication", true));
@@ -50,10 +53,15 @@ final class RecordingReplicator implements AutoCloseable {
     this.replica = replica;
     this.peers = peers;
     store = new RecordingStore(replica.getOptions().dataDirectory());
+    missing = new MissingRecordings(replica, store);
   }
 
   RecordingStore getStore() {
     return store;
+  }
+
+  MissingRecordings getMissingRecordings() {
+    return missing;
   }
 
   void addRoutes(ApiRouter router) {
@@ -65,22 +73,54 @@ final class RecordingReplicator implements AutoCloseable {
   /** Blocks until a majority has all bytes of {@code recording} on its disks. */
   void replicateRecording(StoredRecording recording, Checkpoint checkpoint) throws IOException {
     recording.syncFiles(checkpoint);
-    awaitPeers(peerId -> copyRecording(recording, peerId), /* all= */ false, "stored the piece");
+    // With this replica, one peer is a majority of three.
+    awaitPeers(
+        listPeerIds().stream().map(peerId -> copyRecording(recording, peerId)).toList(),
+        byteCounts -> true,
+        "no other replica has stored the piece");
   }
 
   /**
-   * Blocks until this replica has the copies of {@code all} reachable peers, or else of one. A
-   * majority suffices unless one of its replicas has lost its disk.
+   * Blocks until this replica has each accepted piece of the feed. That takes the copies of all
+   * replicas, or of a majority in which none {@linkplain MissingRecordings may have lost} any.
+   *
+   * @param all whether to await each reachable peer in any case
    */
   void collectRecordings(String feedName, boolean all) {
-    String path = "feeds/" + feedName + "/collect?replica=" + replica.getOptions().replicaId();
+    int peerCount = replica.getOptions().venue().origins().size() - 1;
+    boolean complete = missing.isComplete(feedName);
+    List<Integer> peerIds = listPeerIds();
     awaitPeers(
-        peerId ->
-            startTransfer(
-                CompletableFuture.completedFuture(0L),
-                unused -> callPeer(peerId, "POST", path, new byte[0])),
-        all,
-        "sent its copies of the feed");
+        peerIds.stream().map(peerId -> requestCopies(new Source(feedName, peerId))).toList(),
+        answers ->
+            answers.size() == peerCount
+                || (complete
+                    && answers.contains(true)
+                    && (!all || answers.size() == peerIds.size())),
+        "too few replicas have sent their copies of the feed");
+  }
+
+  /** Blocks until the reachable ones of {@code sources} have arrived or failed. */
+  void collectCopies(List<Source> sources) {
+    CompletableFuture.allOf(
+            sources.stream()
+                .filter(source -> peers.isReachable(source.peerId()))
+                .map(source -> requestCopies(source).thenRun(() -> missing.markReceived(source)))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  /** The result is whether the peer was {@linkplain MissingRecordings#isComplete complete}. */
+  private CompletableFuture<Boolean> requestCopies(Source source) {
+    String path =
+        "feeds/" + source.feedName() + "/collect?replica=" + replica.getOptions().replicaId();
+    return startTransfer(
+        CompletableFuture.completedFuture(0L),
+        unused ->
+            peers
+                .requestAsOperator(source.peerId(), "POST", path, new byte[0])
+                .path("complete")
+                .asBoolean());
   }
 
   /** Deletes a recording whose video is saved. A peer that misses this finds nothing to recover. */
@@ -108,31 +148,30 @@ final class RecordingReplicator implements AutoCloseable {
     return List.copyOf(replica.getStatus().replica().reachablePeerIds());
   }
 
-  /** With this replica, one peer is a majority of three. */
-  private void awaitPeers(
-      IntFunction<CompletableFuture<Long>> request, boolean all, String action) {
+  /** Blocks until the results of the successful {@code requests} are {@code sufficient}. */
+  private <T> void awaitPeers(
+      List<CompletableFuture<T>> requests, Predicate<List<T>> sufficient, String problem) {
     if (replica.getOptions().venue().origins().size() == 1) {
       return;
     }
-    List<Integer> peerIds = listPeerIds();
-    AtomicInteger missingCount = new AtomicInteger(all ? peerIds.size() : 1);
+    List<T> results = new CopyOnWriteArrayList<>();
     CompletableFuture<Boolean> succeeded = new CompletableFuture<>();
-    Runnable countSuccess =
-        () -> {
-          if (missingCount.decrementAndGet() == 0) {
+    Consumer<T> addResult =
+        result -> {
+          results.add(result);
+          if (sufficient.test(results)) {
             succeeded.complete(true);
           }
         };
     var unused =
         CompletableFuture.allOf(
-                peerIds.stream()
-                    .map(peerId -> request.apply(peerId).thenRun(countSuccess))
+                requests.stream()
+                    .map(request -> request.thenAccept(addResult))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((result, failure) -> succeeded.complete(false));
     if (!succeeded.completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
       throw new CommandException(
-          CommandResult.Status.UNAVAILABLE,
-          "no other replica has " + action + "; repeat the request");
+          CommandResult.Status.UNAVAILABLE, problem + "; repeat the request");
     }
   }
 
@@ -155,7 +194,8 @@ final class RecordingReplicator implements AutoCloseable {
   }
 
   /** After a failure, the transfer assumes a complete copy, which the peer's answer corrects. */
-  private CompletableFuture<Long> enqueueTransfer(Destination destination, Transfer transfer) {
+  private CompletableFuture<Long> enqueueTransfer(
+      Destination destination, Transfer<Long> transfer) {
     return transfers.compute(
         destination,
         (key, previous) ->
@@ -166,8 +206,8 @@ final class RecordingReplicator implements AutoCloseable {
                 transfer));
   }
 
-  private CompletableFuture<Long> startTransfer(
-      CompletableFuture<Long> copiedBytes, Transfer transfer) {
+  private <T> CompletableFuture<T> startTransfer(
+      CompletableFuture<Long> copiedBytes, Transfer<T> transfer) {
     return copiedBytes.thenApplyAsync(
         byteCount -> {
           try {
@@ -209,7 +249,9 @@ final class RecordingReplicator implements AutoCloseable {
   private void sendCopies(Context context) {
     int lastId = replica.getOptions().venue().origins().size() - 1;
     int peerId = Requests.readQueryInteger(context, "replica", 0, lastId, 0);
-    for (StoredRecording recording : store.listRecordings(context.pathParam("name"))) {
+    String name = context.pathParam("name");
+    boolean complete = missing.isComplete(name);
+    for (StoredRecording recording : store.listRecordings(name)) {
       try {
         if (recording.getCheckpoint() != null) {
           copyRecording(recording, peerId).join();
@@ -219,7 +261,7 @@ final class RecordingReplicator implements AutoCloseable {
             CommandResult.Status.UNAVAILABLE, "replica " + peerId + " has not stored a copy");
       }
     }
-    context.json(Map.of());
+    context.json(Map.of("complete", complete));
   }
 
   private StoredRecording openCopy(Context context) throws IOException {

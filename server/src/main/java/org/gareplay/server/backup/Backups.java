@@ -10,7 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,21 +125,27 @@ public final class Backups {
 
   /** Returns whether {@code directories} have each accepted piece, which only a majority stores. */
   private boolean checkFeedMajority(StoredMatch match, List<Path> directories) throws IOException {
-    Set<Integer> replicaIds = new HashSet<>();
+    Map<Integer, Boolean> completeById = new HashMap<>();
     for (Path directory : directories) {
       try {
-        replicaIds.add(StoredLog.readConfig(new ReadOnlyDisk(directory)).replicaId());
+        completeById.merge(
+            StoredLog.readConfig(new ReadOnlyDisk(directory)).replicaId(),
+            RecordingBackup.isComplete(directory),
+            Boolean::logicalOr);
       } catch (StorageFormatException ignored) {
         // A directory whose replica is unknown does not count.
       }
     }
     Set<String> feedNames = listOpenFeeds(match);
+    int replicaCount = match.getConfig().replicaCount();
     boolean complete =
-        feedNames.isEmpty() || 2 * replicaIds.size() > match.getConfig().replicaCount();
+        feedNames.isEmpty()
+            || completeById.size() == replicaCount
+            || 2 * Collections.frequency(completeById.values(), true) > replicaCount;
     if (!complete && !partialAllowed) {
       throw new IOException(
           ("%s may lack accepted video of the fans' cameras %s, which have not ended; run the"
-                  + " origin until they have, add a second replica's directory with another --data,"
+                  + " origin until they have, add another replica's directory with --data,"
                   + " or pass --allow-partial")
               .formatted(directories, feedNames));
     }

@@ -46,7 +46,7 @@ final class ProblemRules {
   private static boolean isSavingVideo(OriginStatus origin) {
     return origin.problem() == null
         || (origin.replica().role() == ReplicaStatus.Role.LEADER
-            && origin.problem().equals(ReplicatedLog.COPYING_PROBLEM));
+            && origin.problem().startsWith(ReplicatedLog.COPYING_PROBLEM));
   }
 
   /** Lists the faults that leave a sector or the whole venue without live video. */

@@ -22,4 +22,21 @@ public record OriginStatus(
     int edgeCount,
     long malformedMessageCount,
     long clockSkewMs,
-    List<String> streamsOnBackup) {}
+    List<String> streamsOnBackup) {
+
+  /** Returns this status for a replica that still has to copy data besides the log's. */
+  public OriginStatus withCopyingProblem(String description) {
+    return new OriginStatus(
+        replica.role() == ReplicaStatus.Role.FOLLOWER
+            ? replica.withRole(ReplicaStatus.Role.CATCHING_UP)
+            : replica,
+        description,
+        segmentCount,
+        clipCount,
+        keyIndex,
+        edgeCount,
+        malformedMessageCount,
+        clockSkewMs,
+        streamsOnBackup);
+  }
+}

@@ -391,6 +391,11 @@ final class PeerMonitor {
     return peers.keySet().stream().filter(id -> getPeer(id).position == null).toList();
   }
 
+  /** Returns whether each peer has sent its status since this replica started. */
+  boolean hasHeardAllPeers() {
+    return peers.values().stream().allMatch(peer -> peer.status != null);
+  }
+
   /** Returns the peers that this replica ignores, or that ignore it, because of their matches. */
   List<Integer> listForeignPeerIds() {
     return peers.keySet().stream().filter(id -> isForeign(id) || getPeer(id).ignoring).toList();

@@ -25,4 +25,17 @@ public record ReplicaStatus(
     FOLLOWER,
     LEADER
   }
+
+  public ReplicaStatus withRole(Role newRole) {
+    return new ReplicaStatus(
+        replicaId,
+        newRole,
+        leaderId,
+        term,
+        appliedIndex,
+        reachablePeerIds,
+        missingFileCount,
+        freeBytes,
+        lastSyncUs);
+  }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * when it and its blob are durable on a majority. Call {@link #runDueTasks} after each event.
  */
 public final class ReplicatedLog {
-  /** The only problem with which a leader still saves video. */
+  /** The start of the only problems with which a leader still saves video. */
   public static final String COPYING_PROBLEM = "catching up";
 
   private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
@@ -261,6 +261,11 @@ public final class ReplicatedLog {
 
   private boolean isRetired() {
     return !peers.listRetiringPeerIds().isEmpty();
+  }
+
+  /** See {@link PeerMonitor#hasHeardAllPeers}. */
+  public boolean hasHeardAllPeers() {
+    return peers.hasHeardAllPeers();
   }
 
   public int getAppliedIndex() {

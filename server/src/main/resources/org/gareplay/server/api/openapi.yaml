@@ -334,7 +334,7 @@ paths:
       summary: Only between replicas. Send this replica's copies of the feed's recordings to another.
       parameters: [{name: replica, in: query, schema: {type: integer}}]
       responses:
-        "200": {description: That replica has stored them.}
+        "200": {description: "That replica has stored them. `complete` is false if this one may have lost pieces."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
