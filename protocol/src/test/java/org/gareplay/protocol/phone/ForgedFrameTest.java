@@ -105,6 +105,28 @@ class ForgedFrameTest {
     assertThat(member.listOutcomes()).hasSize(10).containsOnly(Outcome.FULL);
   }
 
+  @Test
+  void shouldRepairPhoneUnderWhoseAddressImpossibleDeficitsAreClaimed() {
+    TestSegment oldSegment = network.streamSegments(2).get(0);
+    member.towerConnected = false;
+    network.streamSegments(2);
+    Random random = new Random(1);
+    member.receiveFilter =
+        frame ->
+            frame.fromHead()
+                && (!(frame.body() instanceof FrameBody.Data data)
+                    || data.probe() == null
+                    || random.nextInt(3) == 0);
+    FrameBody request = oldSegment.createFeedback(FrameBody.Feedback.HEADS_ONLY, 0xffff);
+    network.repeatTask(
+        20_000, () -> network.listHeads().forEach(head -> head.receiveFromPhone(member, request)));
+    member.playouts.clear();
+
+    network.streamSegments(5);
+
+    assertThat(member.listOutcomes()).hasSize(5).containsOnly(Outcome.FULL);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldPlayWhileFramesAreForgedUnderTheAddressOfALostHead(boolean crashed) {

@@ -334,7 +334,7 @@ public final class Phone implements PhoneNode {
       if (!head.isActive()) {
         relay.onFeedback(frame, report, snrDb);
       } else if (answeredRequests.addFrame(frame)) {
-        headRepair.onFeedback(report);
+        headRepair.onFeedback(report, relay.detectForgery(frame, report));
         records.forwardRequests(report.records());
       }
     } else if (body instanceof FrameBody.Beacon beacon) {

@@ -55,7 +55,11 @@ public final class HeadRepair {
     this.relay = relay;
   }
 
-  public void onFeedback(FrameBody.Feedback feedback) {
+  /**
+   * Answers a report. One under a {@code suspect} address gets about one copy of each generation,
+   * which still serves an honest phone whose address is forged.
+   */
+  public void onFeedback(FrameBody.Feedback feedback, boolean suspect) {
     DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
     if (assignment == null) {
       return;
@@ -73,9 +77,13 @@ public final class HeadRepair {
           || records.getDirectory().isStopped(generation.segment.id.streamId())) {
         continue;
       }
+      int repairedCount =
+          suspect ? relay.getSymbols().getRepairCount(generation) * assignment.headIds().size() : 0;
+      int symbolCount = Math.min(deficit.symbolCount(), generation.symbolCount - repairedCount);
       // A partial holder helps if it holds more than the requester, or symbols that only it has.
-      if (generation.striped || generation.getDeficit() < deficit.symbolCount()) {
-        relay.getSymbols().addRepair(generation, deficit.symbolCount(), feedback.stallCount());
+      if (symbolCount > 0
+          && (generation.striped || generation.getDeficit() < deficit.symbolCount())) {
+        relay.getSymbols().addRepair(generation, symbolCount, feedback.stallCount());
       }
       if (!generation.complete && !relay.getSymbols().hasQuota(generation)) {
         escalateRequest(

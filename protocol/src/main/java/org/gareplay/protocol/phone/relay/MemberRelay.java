@@ -138,14 +138,20 @@ public final class MemberRelay {
     return timer.getNowUs() - namedAtUs < SERVICE_TIMEOUT_US;
   }
 
-  public void onFeedback(Frame frame, FrameBody.Feedback feedback, float snrDb) {
-    boolean named = feedback.relayId() == sender.getPhoneId();
+  /** Notes a report, and returns whether its sender keeps claiming impossible deficits. */
+  public boolean detectForgery(Frame frame, FrameBody.Feedback feedback) {
     if (feedback.deficits().stream().anyMatch(this::isImpossible)) {
       falseRequests.countRequest(timer.getNowUs(), frame.senderId());
     }
+    return falseRequests.isFlooding(timer.getNowUs(), frame.senderId());
+  }
+
+  public void onFeedback(Frame frame, FrameBody.Feedback feedback, float snrDb) {
+    boolean named = feedback.relayId() == sender.getPhoneId();
+    boolean forged = detectForgery(frame, feedback);
     if ((named || feedback.relayId() == FrameBody.Feedback.ANY_MEMBER)
         && duty.hasSpareBattery()
-        && !falseRequests.isFlooding(timer.getNowUs(), frame.senderId())) {
+        && !forged) {
       powerDbm =
           sender.limitPower(
               isServing() ? Math.max(powerDbm - 1, frame.powerDbm()) : frame.powerDbm());

@@ -133,6 +133,14 @@ final class SendQueue {
     entry.repairExpiresAtUs = timer.getNowUs() + SPARE_LIFETIME_US;
   }
 
+  /** Returns the repair frames that this relay has sent for {@code generation} in recent seconds. */
+  int getRepairCount(GenerationState generation) {
+    return entries.stream()
+        .filter(entry -> entry.generation == generation && entry.expiresAtUs > timer.getNowUs())
+        .mapToInt(entry -> entry.repairCount)
+        .sum();
+  }
+
   /** Phones that ask members do not hear the heads' frames, so those are no repair for them. */
   private int countFrames(GenerationState generation) {
     return generation.memberFrameCount + (asHead ? generation.headFrameCount : 0);
