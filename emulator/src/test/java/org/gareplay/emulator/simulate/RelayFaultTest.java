@@ -126,7 +126,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("Heads fill their turns with repair for a sender that claims impossible deficits")
   void headsThatCrashBesideForgedFeedback_areReplacedWithinOneSecond() throws IOException {
     runSampledScenario(
         readScenario(
@@ -139,7 +138,6 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail("It learns of its handover only after its queue, and its loss is not covered")
   void formerSlowHeadThatFallsMute_isReplacedWithinOneSecond() throws IOException {
     runSampledScenario(
         readScenario(
@@ -154,13 +152,13 @@ class RelayFaultTest extends SimulationFixture {
             "tower={'downloader_limit':5,'delay_ms':[20,40]}"));
   }
 
-  @Test
-  @ExpectedToFail("The slow head and its needless deputy hold the last downloader slots")
-  void successorOfASlowHead_isReplacedWithinOneSecond() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8, 14})
+  void successorOfASlowHead_isReplacedWithinOneSecond(int seed) throws IOException {
     runSampledScenario(
         readScenario(
             "cluster",
-            "seed=2",
+            "seed=" + seed,
             "warmup_s=5",
             "origin={'replicas':1}",
             "duration_s=17",
@@ -168,6 +166,22 @@ class RelayFaultTest extends SimulationFixture {
             "streams=[{'name':'live','mbps':1,'segment_ms':2000}]",
             "events=[{'at_s':7.6,'target':{'role':'head','count':2},'label':'a','action':'set','values':{'phones.downlink_mbps':0.02}},{'at_s':10.2,'target':{'role':'head','count':3},'action':'cut','links':['tower']}]",
             "tower={'downloader_limit':5,'delay_ms':[20,40]}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 17})
+  void headsThatAllLoseASlowTower_areReplacedWithinOneSecond(int seed) throws IOException {
+    runSampledScenario(
+        readScenario(
+            "cluster",
+            "seed=" + seed,
+            "warmup_s=5",
+            "origin={'replicas':1}",
+            "duration_s=14",
+            "layout=[{'shape':'disc','radius_m':10,'phones':18}]",
+            "streams=[{'name':'live','mbps':1,'segment_ms':200}]",
+            "events=[{'at_s':8.18,'target':{'role':'head','count':3},'action':'cut','links':['tower']}]",
+            "tower={'downloader_limit':8,'delay_ms':[80,160]}"));
   }
 
   @Test

@@ -261,6 +261,21 @@ class HeadSelectionTest {
     assertThat(edge.removals).contains(new TestEdge.Removal(head.id, true));
   }
 
+  @Test
+  void shouldPostponeRotationAfterVideoHasStopped() {
+    listMembers().forEach(phone -> phone.batteryLevel = 1);
+    network.runFor(15 * SECOND_US);
+    network.startLiveSegment();
+    network.runFor(SECOND_US / 5);
+
+    lowerHeadScore();
+    network.runFor(SECOND_US);
+    assertThat(edge.listHeadIds()).contains(head.id);
+
+    network.streamSegments(2);
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, true));
+  }
+
   private void lowerHeadScore() {
     head.batteryLevel = 0.21;
     head.receiveTowerMessage(0, new DownlinkMessage.StatusRequest(network.getNowUs()).toBytes());

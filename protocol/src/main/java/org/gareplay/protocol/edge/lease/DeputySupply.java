@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.lease;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,14 +33,14 @@ final class DeputySupply {
     this.lossListener = lossListener;
   }
 
-  /** Returns one deputy for each silent holder that has any. */
+  /** Returns one deputy for each silent holder that has any, if possible one with a slot. */
   private List<Candidate> listDeputies() {
     List<Candidate> deputies = new ArrayList<>();
     for (Lease lease : leases) {
       if (lease.getState() == Lease.State.SILENT) {
         lease.substitutes.stream()
             .filter(phone -> phone.getDuty() == Duty.DEPUTY && phone.isClaiming())
-            .findFirst()
+            .min(Comparator.comparing(phone -> !downloaders.holdsSlot(phone.session.phoneId)))
             .ifPresent(deputies::add);
       }
     }

@@ -58,6 +58,7 @@ public final class Head {
   private long queuedAtUs = Times.NEVER_US;
   private int accusedPhoneId = -1;
   private long countedSymbolCount;
+  private long stripedAtUs = Times.NEVER_US;
 
   /** Frames that peers must still hear for the symbols that it was sent, and since when. */
   private double owedFrameCount;
@@ -85,6 +86,11 @@ public final class Head {
   /** Returns the session that gets a copy of its stripes, if any. */
   public @Nullable Session findCopySession() {
     return copyReceiver == null ? null : copyReceiver.session;
+  }
+
+  /** Returns the session whose downlink paces its stripes. A suspect head confirms none. */
+  public Session getDeliveringSession() {
+    return copyReceiver == null ? session : copyReceiver.session;
   }
 
   /** Returns whether the phone with the copies has taken over, and so transmits them. */
@@ -198,6 +204,7 @@ public final class Head {
   /** Adds the symbols sent since the last call to the debt, and subtracts the heard frames. */
   void updateDebt(long nowUs, double heardFrameCount, int maxOwedSymbolCount) {
     owedFrameCount += MIN_DELIVERED_SHARE * (session.getRelayedSymbolCount() - countedSymbolCount);
+    stripedAtUs = session.getRelayedSymbolCount() > countedSymbolCount ? nowUs : stripedAtUs;
     countedSymbolCount = session.getRelayedSymbolCount();
     paidAtUs = owedFrameCount > 0 && owedFrameCount <= heardFrameCount ? nowUs : paidAtUs;
     owedFrameCount =
@@ -210,6 +217,11 @@ public final class Head {
   /** Returns when a heartbeat last showed a queue in its downlink. */
   long getQueuedAtUs() {
     return queuedAtUs;
+  }
+
+  /** Returns when it was last sent symbols, to within a peer's heartbeat. */
+  long getStripedAtUs() {
+    return stripedAtUs;
   }
 
   long getOwedSinceUs() {

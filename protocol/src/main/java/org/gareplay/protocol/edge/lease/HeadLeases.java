@@ -349,8 +349,8 @@ public final class HeadLeases {
   }
 
   /**
-   * Hands over the leases of the heads that lag because of their own links, and returns whether
-   * there were any. Their lag was then no congestion of the sector.
+   * Replaces the heads that lag because of their own links, and returns whether there were any.
+   * Their lag was then no congestion of the sector.
    */
   public boolean replaceSlowHeads(long nowUs) {
     boolean replaced = false;

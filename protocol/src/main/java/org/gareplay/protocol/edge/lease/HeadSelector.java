@@ -6,6 +6,7 @@ import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -28,6 +29,9 @@ final class HeadSelector {
 
   /** After a deputy has not helped on a channel that carries no head, none starts for this long. */
   private static final long JAM_BACKOFF_US = 5 * TRIAL_US;
+
+  /** A running camera delivers a chunk every 200 ms. */
+  private static final long MAX_STRIPE_GAP_US = 250_000;
 
   /** As rare as other replacements that have not helped. */
   private static final double RECRUITMENTS_PER_SECOND = 1.0 / 30;
@@ -131,6 +135,8 @@ final class HeadSelector {
     } else if (lost) {
       lease.renewUntilCrash(monitor.getFrameGapUs());
       expireLease(nowUs, lease, Fault.SILENT, findDeputy(nowUs, lease));
+    } else if (lease.getState() == State.SILENT) {
+      appointCopyReceiver(nowUs, lease);
     } else if (lease.getState() == State.ACTIVE) {
       Fault fault = monitor.findDeliveryFault(readUpToUs, head);
       Candidate successor = fault == null ? null : pool.findStandby(nowUs, Candidate::isReceiving);
@@ -139,6 +145,18 @@ final class HeadSelector {
       } else if (!hasDeputy(lease) && monitor.hasLostRadio(head)) {
         replaceLostRadio(nowUs, lease);
       }
+    }
+  }
+
+  /** Has the standby with the holder's stripes transmit, if another took over and can get none. */
+  private void appointCopyReceiver(long nowUs, Lease lease) {
+    Candidate receiver = lease.getHolder().copyReceiver;
+    if (receiver != null
+        && receiver.getDuty() == Duty.STANDBY
+        && lease.substitutes.stream().anyMatch(phone -> phone.getDuty() == Duty.DEPUTY)
+        && lease.substitutes.stream()
+            .noneMatch(phone -> downloaders.canAdmit(phone.session.phoneId))) {
+      table.appointDeputy(nowUs, lease, receiver);
     }
   }
 
@@ -175,7 +193,7 @@ final class HeadSelector {
     }
   }
 
-  /** Hands the lease of {@code head} to a standby, if possible to a {@code preferred} one. */
+  /** Replaces {@code head} by a standby, if possible by a {@code preferred} one. */
   boolean tryReplaceSlowHead(long nowUs, Head head, Predicate<Candidate> preferred) {
     Lease lease = Objects.requireNonNull(table.findLease(head.session.phoneId));
     Candidate successor = pool.findStandby(nowUs, preferred.and(Candidate::isReady));
@@ -183,7 +201,9 @@ final class HeadSelector {
     if (successor == null || lease.getState() != State.ACTIVE || !lease.tryReplacement(nowUs)) {
       return false;
     }
-    handOverFaultyLease(nowUs, lease, Fault.SLOW, successor);
+    // It would learn of a handover only after its queue, and look like a lost substitute until
+    // then.
+    expireLease(nowUs, lease, Fault.SLOW, successor);
     return true;
   }
 
@@ -204,10 +224,12 @@ final class HeadSelector {
    */
   private @Nullable Candidate findDeputy(long nowUs, Lease lease) {
     Candidate holder = lease.getHolder().candidate;
-    for (Candidate deputy : lease.substitutes) {
+    List<Candidate> deputies = new ArrayList<>(lease.substitutes);
+    deputies.sort(Comparator.comparing(deputy -> !downloaders.holdsSlot(deputy.session.phoneId)));
+    for (Candidate deputy : deputies) {
       if (monitor.getOverdueUs(nowUs, deputy) < 0
           && deputy.isReceiving()
-          && !deputy.isAppointedDeputy()
+          && (!deputy.isAppointedDeputy() || deputy == lease.getHolder().copyReceiver)
           && !deputy.isFaulty()
           && (!monitor.isUnheard(holder)
               || holder.getWitnessedAtUs() + monitor.getFrameGapUs() < deputy.getDutySinceUs())) {
@@ -308,9 +330,10 @@ final class HeadSelector {
     }
   }
 
-  /** Returns whether peers have recently heard a head relay its stripes. */
+  /** Returns whether peers have recently heard a head relay its stripes, and more are arriving. */
   private boolean isBusy(long nowUs) {
-    return table.heads.stream().anyMatch(head -> nowUs - head.getPaidAtUs() < OVERDUE_US);
+    return table.heads.stream().anyMatch(head -> nowUs - head.getPaidAtUs() < OVERDUE_US)
+        && table.heads.stream().anyMatch(head -> nowUs - head.getStripedAtUs() < MAX_STRIPE_GAP_US);
   }
 
   /** Appoints a deputy for each lost substitute, as soon as a standby can be reached. */

@@ -61,7 +61,10 @@ final class StandbyPrefetch {
       if (receivers.size() < table.heads.size()
           && standby.getDuty() == Duty.STANDBY
           && nowUs - standby.session.getHeardAtUs() < SILENCE_US
-          && downloaders.canAdmit(standby.session.phoneId)
+          && !standby.isDismissalPending()
+          && (receivers.isEmpty()
+              ? downloaders.canAdmitFirstHead(standby.session.phoneId)
+              : downloaders.canAdmit(standby.session.phoneId))
           && (!receivers.isEmpty()
               || starts.tryTake(nowUs, 1, STARTS_PER_SECOND, MAX_BURST_COUNT))) {
         receivers.add(standby);

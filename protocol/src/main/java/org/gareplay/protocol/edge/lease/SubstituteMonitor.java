@@ -9,6 +9,7 @@ import org.gareplay.protocol.edge.session.DutyRecord;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class SubstituteMonitor {
     final Lease lease;
     private final long startUs;
     private final boolean appointed;
+    private final boolean retiring;
     private long endUs = Times.FOREVER_US;
     private long lostAtUs = Times.FOREVER_US;
 
@@ -40,6 +42,7 @@ final class SubstituteMonitor {
       this.lease = lease;
       this.startUs = startUs;
       appointed = candidate.isAppointedDeputy();
+      retiring = candidate.getDuty() == Duty.RETIRING;
     }
 
     /** Returns whether this is a term of {@code phone} whose end it has not confirmed. */
@@ -135,6 +138,12 @@ final class SubstituteMonitor {
 
   private static boolean isLost(long nowUs, Term term, LeaseMonitor monitor, List<Head> heads) {
     Candidate phone = term.candidate;
+    // A former holder whose downlink is blocked ends its duty by itself, without a report.
+    if (term.retiring
+        && phone.session.getConfirmedAtUs() < term.startUs
+        && phone.session.getHeardAtUs() - term.startUs > LIMIT_US) {
+      return false;
+    }
     // Evidence is dated on the turn clock, so it arrives with the age of a round trip.
     long roundTripUs = phone.session.roundTrip.getSmoothedUs();
     long evidenceUs = monitor.getEvidenceUs(nowUs);

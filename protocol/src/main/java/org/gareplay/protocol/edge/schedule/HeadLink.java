@@ -214,7 +214,8 @@ final class HeadLink {
 
   /** Returns whether more bytes would only queue in the tower, ahead of the next key layer. */
   boolean isLagging(long nowUs) {
-    return head.getQueueDelayUs(nowUs) > MAX_QUEUE_US + head.session.roundTrip.getMinimumUs();
+    return head.findCopySession() == null
+        && head.getQueueDelayUs(nowUs) > MAX_QUEUE_US + head.session.roundTrip.getMinimumUs();
   }
 
   private long getJitterUs() {

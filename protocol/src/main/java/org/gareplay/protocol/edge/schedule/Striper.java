@@ -329,6 +329,7 @@ final class Striper {
           && !sent.copied
           && sent.sentAtUs >= Math.max(head.transmittedUpToUs, nowUs - HISTORY_US)) {
         sent.copied = true;
+        window.addTransfer(nowUs, receiver, share.getSuppliedBytes());
         downlink.sendRecord(receiver, share.entry().record, 0);
         downlink.sendStripe(
             receiver,
@@ -375,7 +376,7 @@ final class Striper {
 
   private static boolean containsSession(List<HeadLink> senders, Session session) {
     for (HeadLink link : senders) {
-      if (link.head.session == session) {
+      if (link.head.getDeliveringSession() == session) {
         return true;
       }
     }

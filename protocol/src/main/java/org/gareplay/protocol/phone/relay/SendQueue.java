@@ -133,7 +133,9 @@ final class SendQueue {
     entry.repairExpiresAtUs = timer.getNowUs() + SPARE_LIFETIME_US;
   }
 
-  /** Returns the repair frames that this relay has sent for {@code generation} in recent seconds. */
+  /**
+   * Returns the repair frames that this relay has sent for {@code generation} in recent seconds.
+   */
   int getRepairCount(GenerationState generation) {
     return entries.stream()
         .filter(entry -> entry.generation == generation && entry.expiresAtUs > timer.getNowUs())

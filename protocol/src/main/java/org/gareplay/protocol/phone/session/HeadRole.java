@@ -200,6 +200,9 @@ public final class HeadRole {
 
   public void onStripe(DownlinkMessage.Stripe stripe) {
     if (stripe.live() && stripe.quota() > 0) {
+      if (isStandby()) {
+        watcher.onStripeCopy();
+      }
       recoder.setRunning(false);
       burstDueUs = burstDueUs > timer.getNowUs() ? Times.FOREVER_US : burstDueUs;
       stripedAtUs = stripe.symbols().isEmpty() ? stripedAtUs : stripe.edgeTimeUs();

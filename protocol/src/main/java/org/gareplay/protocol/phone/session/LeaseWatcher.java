@@ -72,6 +72,7 @@ final class LeaseWatcher {
   private boolean anonymous;
 
   private long coveredAtUs = Times.NEVER_US;
+  private long copiedAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
   private long queryHeardAtUs = Times.NEVER_US;
   private long answerDueUs = Times.FOREVER_US;
@@ -284,6 +285,11 @@ final class LeaseWatcher {
     timer.scheduleTimer(Math.min(answerDueUs, sentAtUs + QUERY_INTERVAL_US));
   }
 
+  /** Notes a copy of a head's stripe. The edge sends those only while it suspects every head. */
+  void onStripeCopy() {
+    copiedAtUs = timer.getNowUs();
+  }
+
   /** Queries the overdue leases, and returns the position that this standby takes over, or -1. */
   int pollTakeover() {
     long nowUs = timer.getNowUs();
@@ -316,6 +322,8 @@ final class LeaseWatcher {
         long startUs = isImpaired(index) || !isLinked() ? servedAtUs + LAST_QUERY_US : sinceUs;
         queryDueUs = Math.min(queryDueUs, Math.max(startUs, lastQueryUs + QUERY_INTERVAL_US));
         long expiryUs = Math.max(servedAtUs + EXPIRY_US, sinceUs + QUERY_INTERVAL_US);
+        // The standbys' evidence differs, so the rank alone would often let one without video win.
+        expiryUs = copiedAtUs > servedAtUs ? sinceUs + QUERY_INTERVAL_US : expiryUs;
         expired |= timer.pollDeadline(expiryUs + delayUs);
       }
     }
