@@ -1,5 +1,6 @@
 package org.gareplay.cli;
 
+import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -95,12 +96,17 @@ final class MatchCommand {
               names = "--reset-access",
               description = "Forget revoked season tickets. A retired signing.key stays retired.")
           boolean accessReset,
+      @Option(
+              names = "--allow-partial",
+              description = "Accept a damaged directory that may lack revocations.")
+          boolean partialAllowed,
       @Parameters(paramLabel = "DIR", arity = "1..*") List<Path> directories)
       throws IOException {
+    Revocations carried = partialAllowed ? Revocations.READABLE : Revocations.ALL;
     DirectoryRotation.rotateDirectories(
         directories,
         SUFFIX_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC)),
-        accessReset,
+        accessReset ? Revocations.NONE : carried,
         (source, target) ->
             printJson(
                 Json.MAPPER

@@ -1,5 +1,7 @@
 package org.gareplay.cli;
 
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -118,6 +120,44 @@ class TicketCommandTest {
     startNewMatch("--", "--reset-access");
     assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
     assertThat(origin.getReplica().getStatus().keyIndex()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"overwritten", "truncated", "deleted"})
+  void shouldCarryARevocationWhoseLogRecordIsDestroyed(String damage) throws Exception {
+    List<String> tokens = issueTokens(SEATS, "keygen", "--tickets");
+    Path log = directory.resolve("first/log");
+    byte[] earlierLog = Files.readAllBytes(log);
+    deployment.runCommand("ticket", "revoke", tokens.get(0));
+    stopOrigin();
+    switch (damage) {
+      case "overwritten" -> Files.write(log, Arrays.copyOf(earlierLog, (int) Files.size(log)));
+      case "truncated" -> Files.write(log, earlierLog);
+      default -> Files.delete(log);
+    }
+
+    startNewMatch("--");
+
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(401);
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(200);
+  }
+
+  @Test
+  void shouldRefuseANewMatchIfBothCopiesOfTheRevocationsAreDamaged() throws Exception {
+    List<String> tokens = issueTokens(SEATS, "keygen", "--tickets");
+    tokens.forEach(token -> deployment.runCommand("ticket", "revoke", token));
+    stopOrigin();
+    Path data = directory.resolve("first");
+    Files.write(data.resolve("log"), new byte[100], StandardOpenOption.WRITE);
+    Files.write(data.resolve("access-backup"), new byte[4]);
+
+    TestDeployment.Result result = TestDeployment.runPlainCommand("match", "new", data.toString());
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).contains(data.toString(), "--allow-partial");
+    assertThat(data.resolve("log")).exists();
+    startNewMatch("--allow-partial");
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(401);
   }
 
   /** Runs {@code match new} once with each of {@code options}. */

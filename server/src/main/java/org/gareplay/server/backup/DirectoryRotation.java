@@ -19,6 +19,14 @@ import org.gareplay.server.transport.ResourceStack;
 
 /** Makes room for a new match: renames data directories and spools, and leaves fresh ones. */
 public final class DirectoryRotation {
+  /** Which revocations of season tickets the next match gets. */
+  public enum Revocations {
+    /** Refuses a directory in which damage may hide one. */
+    ALL,
+    READABLE,
+    NONE
+  }
+
   private record Move(Path source, Path target) {}
 
   private DirectoryRotation() {}
@@ -27,12 +35,12 @@ public final class DirectoryRotation {
    * Appends {@code suffix} to the name of each directory that has been used. Changes nothing if
    * that fails for one, or if one is in use or does not belong to an origin or a publisher.
    *
-   * @param accessReset whether to drop the revocations of the {@link CarriedAccess}
    * @param listener receives each old and new path
    */
   public static void rotateDirectories(
-      List<Path> directories, String suffix, boolean accessReset, BiConsumer<Path, Path> listener)
+      List<Path> directories, String suffix, Revocations revocations, BiConsumer<Path, Path> listener)
       throws IOException {
+    boolean accessReset = revocations == Revocations.NONE;
     List<Path> sources = new ArrayList<>();
     List<Move> moves = new ArrayList<>();
     try (ResourceStack resources = new ResourceStack()) {
@@ -45,6 +53,9 @@ public final class DirectoryRotation {
             checkDirectory(source);
           }
           resources.addResource(new FileDisk(source));
+          if (revocations == Revocations.ALL) {
+            checkRevocations(source);
+          }
           Path target = Path.of(source + suffix);
           Path fresh = resources.addResource(new StagedPath(target)).getPath();
           createFreshDirectory(source, fresh, accessReset);
@@ -55,6 +66,16 @@ public final class DirectoryRotation {
       moveAllOrNone(moves);
     }
     sources.forEach(source -> listener.accept(source, Path.of(source + suffix)));
+  }
+
+  private static void checkRevocations(Path source) throws IOException {
+    if (CarriedAccess.mayLackRevocations(new ReadOnlyDisk(source))) {
+      throw new IOException(
+          source
+              + " may have lost revocations of season tickets, because its log is damaged; run the"
+              + " origin until this replica has caught up, or pass --allow-partial and repeat them"
+              + " in the new match");
+    }
   }
 
   private static void createFreshDirectory(Path source, Path fresh, boolean accessReset)

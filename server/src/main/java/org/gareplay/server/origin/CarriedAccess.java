@@ -1,10 +1,10 @@
 package org.gareplay.server.origin;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -13,7 +13,6 @@ import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StorageFormatException;
-import org.slf4j.LoggerFactory;
 
 /**
  * The restrictions that {@code match new} leaves in a data directory for the next match.
@@ -31,7 +30,10 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
     if (size == 0) {
       return new CarriedAccess(false, Set.of());
     }
-    WireReader in = Frames.openFrame(disk.readBytes(FILE_NAME, 0, size), 0, size);
+    return readFrom(Frames.openFrame(disk.readBytes(FILE_NAME, 0, size), 0, size));
+  }
+
+  static CarriedAccess readFrom(@Nullable WireReader in) {
     if (in == null || in.readUint8() != FORMAT_VERSION) {
       throw new StorageFormatException(
           "the file " + FILE_NAME + " is corrupt or has a newer format; copy another replica's");
@@ -49,28 +51,16 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
    * may hide a rotation, so it retires the key.
    */
   public static CarriedAccess collectRestrictions(ReadOnlyDisk disk) {
-    CarriedAccess earlier = readFile(disk);
-    AtomicBoolean keyRetired = new AtomicBoolean(earlier.keyRetired);
-    Set<Integer> phoneIds = new TreeSet<>(earlier.seasonPhoneIds);
-    StoredLog.visitPayloads(
-        disk,
-        payload -> {
-          Change change = MatchEntry.parseChange(payload);
-          if (change.privateKey().length > 0) {
-            keyRetired.set(true);
-          }
-          if (change.access() != null) {
-            phoneIds.addAll(change.access().listPermanentPhoneIds());
-          }
-        });
-    if (StoredLog.isDamaged(disk)) {
-      keyRetired.set(true);
-      LoggerFactory.getLogger(CarriedAccess.class)
-          .warn(
-              "The log is damaged, and may lack revocations of season tickets; unless another"
-                  + " replica's log is intact, repeat them in the new match");
-    }
-    return new CarriedAccess(keyRetired.get(), phoneIds);
+    AccessBackup backup = new AccessBackup(disk);
+    backup.addRestrictions(readFile(disk));
+    backup.addRestrictions(new CarriedAccess(StoredLog.isDamaged(disk), Set.of()));
+    StoredLog.visitPayloads(disk, payload -> backup.addChange(MatchEntry.parseChange(payload)));
+    return backup.getRestrictions();
+  }
+
+  /** Returns whether {@link #collectRestrictions} may miss a revocation that was stored. */
+  public static boolean mayLackRevocations(ReadOnlyDisk disk) {
+    return !new AccessBackup(disk).isIntact() && StoredLog.isDamaged(disk);
   }
 
   public CarriedAccess withoutRevocations() {
@@ -80,10 +70,13 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
   /** Writes no file if there is nothing to carry. */
   public void writeFile(Path directory) throws IOException {
     if (keyRetired || !seasonPhoneIds.isEmpty()) {
-      WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION).writeBoolean(keyRetired);
-      seasonPhoneIds.forEach(out::writeInt32);
-      DirectoryMarkers.writeFile(
-          directory.resolve(FILE_NAME), Frames.encodeFrame(out.toByteArray()));
+      DirectoryMarkers.writeFile(directory.resolve(FILE_NAME), encodeFrame());
     }
+  }
+
+  byte[] encodeFrame() {
+    WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION).writeBoolean(keyRetired);
+    seasonPhoneIds.forEach(out::writeInt32);
+    return Frames.encodeFrame(out.toByteArray());
   }
 }

@@ -19,6 +19,7 @@ final class EntryWriter {
   private final MatchState state;
   private final MatchTimeService time;
   private final SectorPeaks peaks;
+  private final AccessBackup accessBackup;
   private final ArrayDeque<MatchEntry.Deadline> deadlines = new ArrayDeque<>();
 
   /** The match time at which the entry of each unrecorded deadline became durable here. */
@@ -26,7 +27,8 @@ final class EntryWriter {
 
   private long lastProposalMs;
 
-  EntryWriter(Replica replica, MatchTimeService time, SectorPeaks peaks) {
+  EntryWriter(Replica replica, MatchTimeService time, SectorPeaks peaks, AccessBackup accessBackup) {
+    this.accessBackup = accessBackup;
     log = replica.log();
     state = replica.state();
     this.time = time;
@@ -44,6 +46,8 @@ final class EntryWriter {
   }
 
   void proposeChange(Change change, @Nullable BlobId blob) {
+    // One sync then stores both copies on the leader.
+    accessBackup.addChange(change);
     proposeEntry(change, List.of(), blob);
   }
 

@@ -36,6 +36,7 @@ public final class Origin {
   private final CommitReceipts receipts;
   private final ClientTransport clients;
   private final SectorPeaks peaks = new SectorPeaks();
+  private final AccessBackup accessBackup;
   private final EntryWriter entries;
   private final PublicationService publications;
   private final FeedService feed;
@@ -73,7 +74,8 @@ public final class Origin {
     time = new MatchTimeService(replica);
     receipts = new CommitReceipts(replica, time);
     clients = new ClientTransport(replica);
-    entries = new EntryWriter(replica, time, peaks);
+    accessBackup = new AccessBackup(disk);
+    entries = new EntryWriter(replica, time, peaks, accessBackup);
     feed = new FeedService(replica, time, clients);
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, sessionId);
@@ -320,6 +322,9 @@ public final class Origin {
       commands.advanceCommands();
       entries.proposeDueEntries();
     } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);
+    if (log.isCaughtUp()) {
+      accessBackup.writeDueFrame(context);
+    }
     syncQueue.startPendingSync(nowUs);
   }
 
@@ -328,6 +333,7 @@ public final class Origin {
     public void applyEntry(int index, byte[] payload) {
       MatchEntry entry = MatchEntry.parseEntry(payload, state.getSigner());
       state.applyEntry(index, entry);
+      accessBackup.addChange(entry.change());
       entry.peaks().forEach(peaks::applyPeak);
       receipts.onChangeApplied(index, entry.change());
       commands.onChangeApplied(entry.change());

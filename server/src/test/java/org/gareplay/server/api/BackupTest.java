@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,7 +125,7 @@ class BackupTest {
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       origins.close();
       DirectoryRotation.rotateDirectories(
-          sources, ".old", /* accessReset= */ false, (source, target) -> {});
+          sources, ".old", Revocations.ALL, (source, target) -> {});
       origins.startServers();
       LoopbackOrigins.waitUntil(
           () ->
@@ -137,7 +138,7 @@ class BackupTest {
       DirectoryRotation.rotateDirectories(
           List.of(directory.resolve("origin-0")),
           ".old",
-          /* accessReset= */ false,
+          Revocations.ALL,
           (source, target) -> {});
       origins.startServer(0);
       origins.waitUntilHealthy(1);
@@ -270,7 +271,7 @@ class BackupTest {
     assertThatThrownBy(
             () ->
                 DirectoryRotation.rotateDirectories(
-                    directories, ".old", /* accessReset= */ false, (source, target) -> {}))
+                    directories, ".old", Revocations.ALL, (source, target) -> {}))
         .hasMessageContaining("neither");
     assertThat(data.resolve("log")).exists();
   }
@@ -284,7 +285,7 @@ class BackupTest {
     assertThatThrownBy(
             () ->
                 DirectoryRotation.rotateDirectories(
-                    List.of(data, spool), ".old", /* accessReset= */ false, (source, target) -> {}))
+                    List.of(data, spool), ".old", Revocations.ALL, (source, target) -> {}))
         .isInstanceOf(IOException.class);
     assertThat(data.resolve("log")).exists();
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
@@ -470,7 +471,7 @@ class BackupTest {
     DirectoryRotation.rotateDirectories(
         IntStream.range(0, 3).mapToObj(id -> directory.resolve("origin-" + id)).toList(),
         suffix,
-        /* accessReset= */ false,
+        Revocations.ALL,
         (source, target) -> {});
   }
 

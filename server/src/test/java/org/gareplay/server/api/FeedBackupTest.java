@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,7 +41,7 @@ class FeedBackupTest {
       Path backup = directory.resolve("backup");
       Backups.Summary summary = backups.createBackup(sources.subList(1, 3), backup);
       DirectoryRotation.rotateDirectories(
-          sources, ".old", /* accessReset= */ false, (source, target) -> {});
+          sources, ".old", Revocations.ALL, (source, target) -> {});
       backups.restoreBackup(backup, sources.get(summary.replicaId()));
 
       origins.startServers();

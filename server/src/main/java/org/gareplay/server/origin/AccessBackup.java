@@ -1,0 +1,110 @@
+package org.gareplay.server.origin;
+
+import org.gareplay.protocol.wire.WireReader;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.TreeSet;
+import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.storage.Frames;
+
+/**
+ * A second copy of the log's restrictions that outlast the match, for {@code match new} on a damaged
+ * log. The file is a sequence of {@link CarriedAccess} frames.
+ */
+final class AccessBackup {
+  static final String FILE_NAME = "access-backup";
+
+  /** Space that a write leaves free for the log's votes. */
+  private static final int RESERVED_BYTES = 1 << 20;
+
+  private final Disk disk;
+  private final Set<Integer> phoneIds = new TreeSet<>();
+  private final Set<Integer> unwrittenPhoneIds = new TreeSet<>();
+  private boolean keyRetired;
+  private boolean intact;
+  private boolean writeDue;
+  private boolean rewriteDue = true;
+
+  /** Reads the valid frames at the start of the file. */
+  AccessBackup(Disk disk) {
+    this.disk = disk;
+    byte[] bytes = readFile();
+    int offset = 0;
+    WireReader frame;
+    while ((frame = Frames.openFrame(bytes, offset, bytes.length)) != null) {
+      offset += Frames.HEADER_BYTES + frame.getRemaining();
+      addRestrictions(CarriedAccess.readFrom(frame));
+    }
+    intact = offset > 0 && offset == bytes.length;
+    writeDue = !intact;
+    unwrittenPhoneIds.clear();
+  }
+
+  private byte[] readFile() {
+    try {
+      return disk.readBytes(FILE_NAME, 0, (int) disk.getSize(FILE_NAME));
+    } catch (UncheckedIOException missingOrUnreadable) {
+      return new byte[0];
+    }
+  }
+
+  /** Returns whether the file exists and has only valid frames. */
+  boolean isIntact() {
+    return intact;
+  }
+
+  CarriedAccess getRestrictions() {
+    return new CarriedAccess(keyRetired, phoneIds);
+  }
+
+  void addChange(Change change) {
+    if (change.privateKey().length > 0) {
+      addRestrictions(new CarriedAccess(true, Set.of()));
+    }
+    if (change.access() != null) {
+      addRestrictions(new CarriedAccess(false, Set.copyOf(change.access().listPermanentPhoneIds())));
+    }
+  }
+
+  void addRestrictions(CarriedAccess added) {
+    writeDue |= added.keyRetired() && !keyRetired;
+    keyRetired |= added.keyRetired();
+    for (int phoneId : added.seasonPhoneIds()) {
+      if (phoneIds.add(phoneId)) {
+        unwrittenPhoneIds.add(phoneId);
+        writeDue = true;
+      }
+    }
+  }
+
+  /** Requires a replica that has caught up, because an intact file passes for a complete one. */
+  void writeDueFrame(ReplicaContext context) {
+    if (!writeDue && !rewriteDue) {
+      return;
+    }
+    boolean spaceAvailable =
+        disk.getFreeBytes() > RESERVED_BYTES + (long) Integer.BYTES * phoneIds.size();
+    if (writeDue && (!intact || !spaceAvailable)) {
+      disk.deleteFile(FILE_NAME);
+      intact = false;
+    }
+    if (!spaceAvailable) {
+      return;
+    }
+    if (intact && rewriteDue) {
+      // The previous process may have ended with a failed fsync.
+      disk.rewriteFile(FILE_NAME, 0);
+    }
+    if (writeDue) {
+      disk.appendBytes(
+          FILE_NAME,
+          new CarriedAccess(keyRetired, intact ? unwrittenPhoneIds : phoneIds).encodeFrame());
+    }
+    context.runAfterSync(() -> {});
+    unwrittenPhoneIds.clear();
+    intact = true;
+    writeDue = false;
+    rewriteDue = false;
+  }
+}
