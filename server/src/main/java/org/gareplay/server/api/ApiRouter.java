@@ -1,5 +1,8 @@
 package org.gareplay.server.api;
 
+import org.gareplay.protocol.record.Directory;
+import java.util.HashSet;
+import java.util.Set;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
@@ -37,6 +40,7 @@ final class ApiRouter {
   private static final String PHONE_ID_ATTRIBUTE = "phoneId";
   private static final String INVALID_TOKEN_MESSAGE = "the bearer token is missing or invalid";
   private static final String ROUTER_ATTRIBUTE = "router";
+  private static final String PEER_ROUTE_ATTRIBUTE = "peerRoute";
 
   /** The caller of all requests whose tickets this replica does not know to be valid yet. */
   private static final int UNVERIFIED_CALLER = Integer.MIN_VALUE;
@@ -48,6 +52,7 @@ final class ApiRouter {
   private final byte[] ticketSecret;
   private final OriginReplica replica;
   private final List<String> routes = new ArrayList<>();
+  private final Set<String> peerRoutes = new HashSet<>();
 
   // Together fewer than the 250 server threads, so no pool starves another or the health checks.
   private final RequestPool fanRequests = new RequestPool("requests", 140, 12);
@@ -179,6 +184,25 @@ final class ApiRouter {
     addOperatorRoute(route, handler);
   }
 
+  /** Adds a route that needs the replica token. Its handler limits the size of the body itself. */
+  void addReplicaRoute(String route, Handler handler) {
+    allowReplicaToken(route);
+    allowStreamedBody(route);
+    addFanRoute(
+        route,
+        context -> {
+          if (!hasStaffToken(context, replicaToken)) {
+            throw new ForbiddenResponse("this request needs the replica token");
+          }
+          handler.handle(context);
+        });
+  }
+
+  /** Lets peers call {@code route} as the operator, if its parameter {@code name} is a feed's. */
+  void allowReplicaToken(String route) {
+    peerRoutes.add(route);
+  }
+
   /** Adds a route that accepts a ticket token or the admin token. */
   void addFanRoute(String route, Handler handler) {
     addRoute(route, fanRequests, this::awaitCurrent, handler);
@@ -206,6 +230,7 @@ final class ApiRouter {
             PREFIX + route.substring(separatorIndex + 1),
             context -> {
               Timer.Sample sample = Timer.start();
+              context.attribute(PEER_ROUTE_ATTRIBUTE, peerRoutes.contains(route));
               try {
                 handleRequest(context, fanPool, barrier, handler);
               } finally {
@@ -263,9 +288,15 @@ final class ApiRouter {
         && KeyDirectory.matchesToken(readToken(context), expectedToken);
   }
 
+  private boolean isPeerRequest(Context context) {
+    return Boolean.TRUE.equals(context.attribute(PEER_ROUTE_ATTRIBUTE))
+        && Directory.FAN_CAMERA_NAME.matcher(context.pathParam("name")).matches()
+        && hasStaffToken(context, replicaToken);
+  }
+
   /** Refuses only what no later state accepts: a malformed token or a revoked ticket. */
   private int identifyCaller(Context context) {
-    if (hasStaffToken(context, adminToken) || hasStaffToken(context, replicaToken)) {
+    if (hasStaffToken(context, adminToken) || isPeerRequest(context)) {
       return Clip.OPERATOR;
     }
     Ticket ticket;

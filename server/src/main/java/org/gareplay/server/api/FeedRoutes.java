@@ -66,6 +66,8 @@ final class FeedRoutes implements AutoCloseable {
     router.addFanRoute("POST feeds/{name}/resume", this::resumeFeed);
     router.addTransferRoute("POST feeds/{name}/data", this::receivePiece);
     router.addFanRoute("DELETE feeds/{name}", routeToHost(this::endFeed));
+    router.allowReplicaToken("POST feeds/{name}/data");
+    router.allowReplicaToken("DELETE feeds/{name}");
     replicator.addRoutes(router);
   }
 

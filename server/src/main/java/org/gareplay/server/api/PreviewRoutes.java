@@ -51,6 +51,8 @@ final class PreviewRoutes {
   void addRoutes(ApiRouter router) {
     router.addFanRoute("GET clips/{name}/thumbnail", feeds.routeToHost(this::sendThumbnail));
     router.addOperatorRoute("GET clips/{name}/preview", feeds.routeToHost(this::sendPreview));
+    router.allowReplicaToken("GET clips/{name}/thumbnail");
+    router.allowReplicaToken("GET clips/{name}/preview");
     router.addOperatorRoute("GET streams/{name}/preview", this::sendIntervalPreview);
   }
 

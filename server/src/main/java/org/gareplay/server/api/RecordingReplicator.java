@@ -65,9 +65,9 @@ final class RecordingReplicator implements AutoCloseable {
   }
 
   void addRoutes(ApiRouter router) {
-    router.addBulkRoute("POST feeds/{name}/copy", this::receiveCopy);
-    router.addOperatorRoute("DELETE feeds/{name}/copy", this::deleteCopy);
-    router.addOperatorRoute("POST feeds/{name}/collect", this::sendCopies);
+    router.addReplicaRoute("POST feeds/{name}/copy", this::receiveCopy);
+    router.addReplicaRoute("DELETE feeds/{name}/copy", this::deleteCopy);
+    router.addReplicaRoute("POST feeds/{name}/collect", this::sendCopies);
   }
 
   /** Blocks until a majority has all bytes of {@code recording} on its disks. */

@@ -312,6 +312,7 @@ paths:
     post:
       operationId: storeFeedCopy
       summary: Only between replicas. Store up to 1 MiB of a recording, and the position up to which it is saved.
+      security: [replicaToken: []]
       parameters:
         - {name: offset, in: query, schema: {type: integer}}
         - {name: position_ms, in: query, required: true, schema: {type: integer}}
@@ -324,6 +325,7 @@ paths:
     delete:
       operationId: deleteFeedCopy
       summary: Only between replicas. Delete the copy of a recording that is saved.
+      security: [replicaToken: []]
       responses:
         "200": {description: The copy is deleted.}
         default: {$ref: "#/components/responses/Error"}
@@ -332,6 +334,7 @@ paths:
     post:
       operationId: sendFeedCopies
       summary: Only between replicas. Send this replica's copies of the feed's recordings to another.
+      security: [replicaToken: []]
       parameters: [{name: replica, in: query, schema: {type: integer}}]
       responses:
         "200": {description: "That replica has stored them. `complete` is false if this one may have lost pieces."}
@@ -446,6 +449,7 @@ components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer, description: The content of admin.token.}
     monitorToken: {type: http, scheme: bearer, description: The content of monitor.token.}
+    replicaToken: {type: http, scheme: bearer, description: The content of replica.token.}
     ticketToken: {type: http, scheme: bearer, description: A fan's ticket token.}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

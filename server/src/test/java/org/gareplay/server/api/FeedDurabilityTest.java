@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
@@ -287,7 +289,7 @@ class FeedDurabilityTest {
         "POST feeds/%s/copy?id=%s&position_ms=0&timestamp_us=%s"
             .formatted(name, id, StartPoint.FIRST_PICTURE);
     byte[] backlog = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4();
-    LoopbackOrigins.parseSuccess(origins.sendRequest(0, origins.adminToken, route, backlog));
+    LoopbackOrigins.parseSuccess(origins.sendRequest(0, origins.keys.readToken(Role.REPLICA), route, backlog));
     origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 8))).isEqualTo(200);
     FanFeed feed = Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name));
@@ -314,6 +316,42 @@ class FeedDurabilityTest {
     origins.requestJson(1, fan, "POST feeds/" + name + "/resume", "");
     origins.requestAsOperator(0, "DELETE feeds/" + name);
     waitUntil(() -> countSavedSegments() == 1);
+  }
+
+  @Test
+  void shouldAcceptTheReplicaTokenOnlyForFeeds() throws Exception {
+    String token = origins.keys.readToken(Role.REPLICA);
+    Set<String> acceptedRoutes = new HashSet<>();
+    for (String route : origins.servers[0].listRoutes()) {
+      String request = route.replace("{number}", "0");
+      assertThat(origins.sendRequest(0, token, request.replace("{name}", "goal")).statusCode())
+          .as(route)
+          .isEqualTo(401);
+      if (origins.sendRequest(0, token, request.replace("{name}", name)).statusCode() != 401) {
+        acceptedRoutes.add(route);
+      }
+    }
+
+    assertThat(acceptedRoutes)
+        .containsExactlyInAnyOrder(
+            "GET clips/{name}/thumbnail",
+            "GET clips/{name}/preview",
+            "POST feeds/{name}/data",
+            "DELETE feeds/{name}",
+            "POST feeds/{name}/copy",
+            "DELETE feeds/{name}/copy",
+            "POST feeds/{name}/collect");
+  }
+
+  @Test
+  void shouldLetOnlyReplicasChangeTheCopiesOfARecording() throws Exception {
+    for (String token : List.of(origins.adminToken, fan)) {
+      for (String route :
+          List.of("POST feeds/%s/copy?id=1", "DELETE feeds/%s/copy?id=1", "POST feeds/%s/collect")) {
+        assertThat(origins.sendRequest(0, token, route.formatted(name)).statusCode())
+            .isEqualTo(403);
+      }
+    }
   }
 
   private void restartHostAndFeed() throws Exception {
