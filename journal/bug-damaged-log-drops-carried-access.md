@@ -1,10 +1,11 @@
-# `match new` silently dropped what a damaged log had lost
+# `match new` dropped what a damaged log had lost
 
-- **Found by:** A lead of the audit of the operator's tools; reproduced by the test below.
+- **Found by:** A lead of the audit of the operator's tools; reproduced by the tests below.
 - **Symptom:** If no other replica carried them, a retired signing key or a revoked season ticket was valid again.
-- **Cause:** The command read the valid records, and did not notice the others.
-- **Fix:** A damaged log retires the key. A revocation whose only copy is destroyed cannot be recovered, so the command asks to repeat them.
-- **Review:** The first version missed a log that a start had already renamed to `log.damaged`. It now counts until the replica has caught up.
-- **Rejected:** Refusing the directory: the operator would replace it with an empty one, and lose the readable revocations too.
-- **Test:** `BackupTest.shouldRetireTheSigningKeyIfDamageMayHideItsRotation` and `shouldRetireTheSigningKeyIfAQuarantinedLogWasNeverReplaced`.
-- **Cost:** One more pass over the log, and one rotation in each later match.
+- **Cause:** The log held the only copy. The command read its valid records, and did not notice the others.
+- **Fix:** A replica that has caught up also appends both kinds to `access-backup`; the leader does so in the sync of the log entry. `match new` carries what either file shows,
+  which also covers a log that was truncated or deleted. If the log is damaged and that file is too, or is missing, the command changes nothing unless it gets `--allow-partial`. A damaged log always retires the key.
+- **Failed attempts:** The first version only warned about revocations, and missed a log that a start had already renamed to `log.damaged`.
+- **Test:** `TicketCommandTest.shouldCarryARevocationWhoseLogRecordIsDestroyed` and `shouldRefuseANewMatchIfBothCopiesOfTheRevocationsAreDamaged`, which failed before;
+  `BackupTest.shouldRetireTheSigningKeyIfDamageMayHideItsRotation` and `shouldRetireTheSigningKeyIfAQuarantinedLogWasNeverReplaced`.
+- **Cost:** A file of 4 bytes per revoked token, and its fsync at each start, rotation and such revocation. After damage, one rotation in each later match.

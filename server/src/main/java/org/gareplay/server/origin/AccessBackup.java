@@ -4,7 +4,7 @@ import org.gareplay.protocol.wire.WireReader;
 import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.TreeSet;
-import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.storage.SyncQueue;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 
@@ -79,7 +79,7 @@ final class AccessBackup {
   }
 
   /** Requires a replica that has caught up, because an intact file passes for a complete one. */
-  void writeDueFrame(ReplicaContext context) {
+  void writeDueFrame(SyncQueue syncQueue) {
     if (!writeDue && !rewriteDue) {
       return;
     }
@@ -101,7 +101,7 @@ final class AccessBackup {
           FILE_NAME,
           new CarriedAccess(keyRetired, intact ? unwrittenPhoneIds : phoneIds).encodeFrame());
     }
-    context.runAfterSync(() -> {});
+    syncQueue.runAfterSync(() -> {});
     unwrittenPhoneIds.clear();
     intact = true;
     writeDue = false;
