@@ -1,5 +1,6 @@
 package org.gareplay.server.edge;
 
+import java.util.function.Consumer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +30,13 @@ final class ReceiptWriter implements AutoCloseable {
   private static final long READ_TIMEOUT_MS = 10_000;
   private static final long CLOSE_TIMEOUT_MS = 1000;
 
+  interface DiskOpener {
+    Disk openDisk(Path directory) throws IOException;
+  }
+
   private final Path directory;
+  private final DiskOpener opener;
+  private final Consumer<String> errorLog;
   private final OriginFeed feed;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("receipts", true));
@@ -38,8 +45,14 @@ final class ReceiptWriter implements AutoCloseable {
   private boolean failing;
 
   /** Passes the stored receipt to {@code feed}, which must not have contacted the origin yet. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the executor.
   ReceiptWriter(Path directory, OriginFeed feed) {
+    this(directory, feed, FileDisk::new, logger::error);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the executor.
+  ReceiptWriter(Path directory, OriginFeed feed, DiskOpener opener, Consumer<String> errorLog) {
+    this.opener = opener;
+    this.errorLog = errorLog;
     this.directory = directory;
     this.feed = feed;
     try {
@@ -57,10 +70,9 @@ final class ReceiptWriter implements AutoCloseable {
 
   private void writeReceipt() {
     try {
-      if (disk == null) {
-        disk = new FileDisk(directory);
-      }
-      if (file == null) {
+      if (disk == null || file == null) {
+        closeDisk();
+        disk = opener.openDisk(directory);
         file = new ReceiptFile(disk);
       }
       CommitReceipt receipt = feed.getReceipt();
@@ -73,14 +85,12 @@ final class ReceiptWriter implements AutoCloseable {
       }
     } catch (IOException | UncheckedIOException e) {
       if (!failing) {
-        logger.error(
-            "Cannot store commit receipts in {}, so after a restart this edge cannot reveal old"
-                + " origin disks; pass a writable --data: {}",
-            directory,
-            e.toString());
+        errorLog.accept(
+            ("Cannot store commit receipts in %s, so after a restart this edge cannot reveal old"
+                + " origin disks; pass a writable --data: %s").formatted(directory, e));
       }
       failing = true;
-      // Opening the file again removes a partial frame.
+      // Opening both again removes a partial frame, and creates a deleted directory.
       file = null;
     }
   }
@@ -92,16 +102,17 @@ final class ReceiptWriter implements AutoCloseable {
       return;
     }
     CompletableFuture<?> closed =
-        CompletableFuture.runAsync(this::closeDisk, thread)
+        CompletableFuture.runAsync(() -> {writeReceipt(); closeDisk();}, thread)
             .completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     thread.shutdown();
     closed.join();
   }
 
   private void closeDisk() {
-    writeReceipt();
-    if (disk != null) {
-      disk.close();
+    Disk previous = disk;
+    disk = null;
+    if (previous != null) {
+      previous.close();
     }
   }
 }
