@@ -23,5 +23,5 @@ Let every disk, those of spools and edges included, return to a copy from time T
 nothing was lost and the match must continue. A program decides alike on equal inputs. Wall clocks do not help, because a power loss can last any time.
 `CommitReceiptTest.shouldRefuseToContinueAfterEveryDiskIsReverted` is expected to fail.
 The same holds if every client lost power before it stored the receipt, or is unreachable when the origin starts: an origin without clients must run too.
-For the same reason, each leader on an old disk answers, also to revoked tickets, until a client's heartbeat shows it the receipt.
+For the same reason, a leader on an old disk answers, also to revoked tickets, if no client shows it a receipt [within 1.5 s](bug-old-disks-accept-revoked-ticket.md).
 Waiting for an edge's fsync before each acknowledgement would only add one more disk that can be reverted, and stop the match whenever the edges are down.

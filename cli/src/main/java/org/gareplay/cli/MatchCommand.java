@@ -1,6 +1,5 @@
 package org.gareplay.cli;
 
-import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -9,6 +8,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
+import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import org.gareplay.server.transport.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,8 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.protocol.record.Directory;
-import java.util.HashSet;
-import java.util.Set;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
@@ -14,9 +11,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.FfmpegMissingException;
 import org.gareplay.server.ingest.InvalidVideoException;

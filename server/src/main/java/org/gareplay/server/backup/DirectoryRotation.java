@@ -38,7 +38,10 @@ public final class DirectoryRotation {
    * @param listener receives each old and new path
    */
   public static void rotateDirectories(
-      List<Path> directories, String suffix, Revocations revocations, BiConsumer<Path, Path> listener)
+      List<Path> directories,
+      String suffix,
+      Revocations revocations,
+      BiConsumer<Path, Path> listener)
       throws IOException {
     boolean accessReset = revocations == Revocations.NONE;
     List<Path> sources = new ArrayList<>();

@@ -1,6 +1,5 @@
 package org.gareplay.server.edge;
 
-import java.util.function.Consumer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.gareplay.server.feed.OriginFeed;
 import org.gareplay.server.feed.ReceiptFile;
 import org.gareplay.server.origin.OriginMessage.CommitReceipt;
@@ -87,7 +87,8 @@ final class ReceiptWriter implements AutoCloseable {
       if (!failing) {
         errorLog.accept(
             ("Cannot store commit receipts in %s, so after a restart this edge cannot reveal old"
-                + " origin disks; pass a writable --data: %s").formatted(directory, e));
+                    + " origin disks; pass a writable --data: %s")
+                .formatted(directory, e));
       }
       failing = true;
       // Opening both again removes a partial frame, and creates a deleted directory.
@@ -102,7 +103,12 @@ final class ReceiptWriter implements AutoCloseable {
       return;
     }
     CompletableFuture<?> closed =
-        CompletableFuture.runAsync(() -> {writeReceipt(); closeDisk();}, thread)
+        CompletableFuture.runAsync(
+                () -> {
+                  writeReceipt();
+                  closeDisk();
+                },
+                thread)
             .completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     thread.shutdown();
     closed.join();

@@ -1,16 +1,16 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.protocol.wire.WireReader;
 import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.TreeSet;
-import org.gareplay.server.storage.SyncQueue;
+import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
+import org.gareplay.server.storage.SyncQueue;
 
 /**
- * A second copy of the log's restrictions that outlast the match, for {@code match new} on a damaged
- * log. The file is a sequence of {@link CarriedAccess} frames.
+ * A second copy of the log's restrictions that outlast the match, for {@code match new} on a
+ * damaged log. The file is a sequence of {@link CarriedAccess} frames.
  */
 final class AccessBackup {
   static final String FILE_NAME = "access-backup";
@@ -63,7 +63,8 @@ final class AccessBackup {
       addRestrictions(new CarriedAccess(true, Set.of()));
     }
     if (change.access() != null) {
-      addRestrictions(new CarriedAccess(false, Set.copyOf(change.access().listPermanentPhoneIds())));
+      addRestrictions(
+          new CarriedAccess(false, Set.copyOf(change.access().listPermanentPhoneIds())));
     }
   }
 

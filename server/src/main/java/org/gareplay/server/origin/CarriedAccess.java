@@ -1,6 +1,5 @@
 package org.gareplay.server.origin;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -13,6 +12,7 @@ import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StorageFormatException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The restrictions that {@code match new} leaves in a data directory for the next match.

@@ -27,7 +27,8 @@ final class EntryWriter {
 
   private long lastProposalMs;
 
-  EntryWriter(Replica replica, MatchTimeService time, SectorPeaks peaks, AccessBackup accessBackup) {
+  EntryWriter(
+      Replica replica, MatchTimeService time, SectorPeaks peaks, AccessBackup accessBackup) {
     this.accessBackup = accessBackup;
     log = replica.log();
     state = replica.state();

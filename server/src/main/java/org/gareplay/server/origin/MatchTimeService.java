@@ -139,6 +139,11 @@ final class MatchTimeService {
         context.getConfig().replicaId(), echoedUs, getNowUs(), referenceWallOffsetMs, receipt);
   }
 
+  /** Returns the number of pings in this leader's term, which leaves out its own pauses. */
+  long getPingCount() {
+    return pingCount;
+  }
+
   boolean isClockRunning() {
     return clock.isRunning();
   }

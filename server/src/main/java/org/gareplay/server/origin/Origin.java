@@ -78,7 +78,7 @@ public final class Origin {
     entries = new EntryWriter(replica, time, peaks, accessBackup);
     feed = new FeedService(replica, time, clients);
     long sessionId = random.nextLong();
-    barrier = new ReadBarrier(replica, sessionId);
+    barrier = new ReadBarrier(replica, time, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
     carriedAccess = new CarriedAccessService(replica, commands);
     ingest = new IngestService(replica, time, clients, entries, feed, commands, receipts);
@@ -323,7 +323,7 @@ public final class Origin {
       entries.proposeDueEntries();
     } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);
     if (log.isCaughtUp()) {
-      accessBackup.writeDueFrame(context);
+      accessBackup.writeDueFrame(syncQueue);
     }
     syncQueue.startPendingSync(nowUs);
   }

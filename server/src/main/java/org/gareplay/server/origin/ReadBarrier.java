@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A round is one exchange between the leader and a follower of the same term. They are a
  * majority, so no later leader existed when the round began, and the leader's applied index covers
  * all that was acknowledged by then. Concurrent waiters share a round. No clock is trusted.
+ *
+ * <p>After all replicas restart, their disks may be old copies, which only a client's {@linkplain
+ * CommitReceipts receipt} reveals. No waiter passes before running clients can have shown theirs.
  */
 final class ReadBarrier {
   /** A replica that has not been current for this long is unhealthy. */
@@ -27,6 +30,9 @@ final class ReadBarrier {
   private static final long RETRY_INTERVAL_US = 50_000;
   private static final int MAX_CONFIRMATION_COUNT = 1000;
   private static final int UNKNOWN_INDEX = -1;
+
+  /** Covers a client's longest reconnection delay, its handshake and two heartbeats. */
+  private static final int RECEIPT_PING_COUNT = 15;
 
   private record Waiter(long roundNumber, long deadlineUs, Consumer<CommandResult> callback) {}
 
@@ -44,6 +50,7 @@ final class ReadBarrier {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final AccessState access;
+  private final MatchTimeService time;
   private final long sessionId;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -56,8 +63,12 @@ final class ReadBarrier {
   private long passedNumber;
   private long currentAtUs;
 
+  /** Whether a leader of this log has waited for receipts, or has begun the match. */
+  private boolean receiptsAwaited;
+
   /** {@code sessionId} must differ from that of each earlier start of the replica. */
-  ReadBarrier(Replica replica, long sessionId) {
+  ReadBarrier(Replica replica, MatchTimeService time, long sessionId) {
+    this.time = time;
     context = replica.context();
     log = replica.log();
     access = replica.state().getAccess();
@@ -83,6 +94,8 @@ final class ReadBarrier {
 
   /** Starts a round if one is due, and returns whether a waiter has completed. */
   boolean advanceWaiters() {
+    receiptsAwaited |=
+        log.isLeader() && (!access.hasKeys() || time.getPingCount() > RECEIPT_PING_COUNT);
     if (log.isCaughtUp() && isRoundDue()) {
       startRound();
     }
@@ -108,7 +121,7 @@ final class ReadBarrier {
     if (!log.isCaughtUp() || access.hasCarriedAccess()) {
       return CommandResult.NOT_CAUGHT_UP;
     }
-    if (waiter.roundNumber <= passedNumber) {
+    if (waiter.roundNumber <= passedNumber && receiptsAwaited) {
       return new CommandResult(CommandResult.Status.OK, "");
     }
     return context.getNowUs() < waiter.deadlineUs
@@ -122,7 +135,7 @@ final class ReadBarrier {
     boolean needed = newest != null && newest.roundNumber > answeredNumber;
     return (needed && answeredNumber == startedNumber)
         || context.getNowUs() - startedAtUs
-            >= (needed || isLagging() ? RETRY_INTERVAL_US : IDLE_INTERVAL_US);
+            >= (needed || isLagging() || !receiptsAwaited ? RETRY_INTERVAL_US : IDLE_INTERVAL_US);
   }
 
   private void startRound() {
@@ -156,12 +169,18 @@ final class ReadBarrier {
     // The peer may have missed a revocation of the previous match that this replica carries.
     if (term == log.getTerm() && round.logIndex != UNKNOWN_INDEX && !access.hasCarriedAccess()) {
       log.sendControlMessage(
-          replicaId, out -> round.writeTo(PeerMessageKind.BARRIER_REPLY.writeTo(out)));
+          replicaId,
+          out ->
+              round.writeTo(
+                  PeerMessageKind.BARRIER_REPLY.writeTo(out).writeBoolean(receiptsAwaited)));
     }
   }
 
   void onPeerReply(WireReader in) {
-    confirmRound(Round.readFrom(in));
+    boolean peerAwaitedReceipts = in.readBoolean();
+    Round round = Round.readFrom(in);
+    receiptsAwaited |= peerAwaitedReceipts && round.sessionId == sessionId;
+    confirmRound(round);
   }
 
   private void confirmRound(Round round) {

@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
+import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.origin.CarriedAccess;
 import org.gareplay.server.replication.ReplicaConfig;
@@ -124,8 +124,7 @@ class BackupTest {
   void shouldNotContinueTheOldMatchAfterANewOneWasPreparedOnTwoHosts() throws Exception {
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       origins.close();
-      DirectoryRotation.rotateDirectories(
-          sources, ".old", Revocations.ALL, (source, target) -> {});
+      DirectoryRotation.rotateDirectories(sources, ".old", Revocations.ALL, (source, target) -> {});
       origins.startServers();
       LoopbackOrigins.waitUntil(
           () ->
@@ -136,10 +135,7 @@ class BackupTest {
 
       origins.servers[0].close();
       DirectoryRotation.rotateDirectories(
-          List.of(directory.resolve("origin-0")),
-          ".old",
-          Revocations.ALL,
-          (source, target) -> {});
+          List.of(directory.resolve("origin-0")), ".old", Revocations.ALL, (source, target) -> {});
       origins.startServer(0);
       origins.waitUntilHealthy(1);
       assertThat(origins.requestAsOperator(1, "GET clips").path("clips")).isEmpty();

@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
+import org.gareplay.server.backup.DirectoryRotation.Revocations;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.Test;
@@ -40,8 +40,7 @@ class FeedBackupTest {
       Backups backups = new Backups(origins.keys.readSigningKey());
       Path backup = directory.resolve("backup");
       Backups.Summary summary = backups.createBackup(sources.subList(1, 3), backup);
-      DirectoryRotation.rotateDirectories(
-          sources, ".old", Revocations.ALL, (source, target) -> {});
+      DirectoryRotation.rotateDirectories(sources, ".old", Revocations.ALL, (source, target) -> {});
       backups.restoreBackup(backup, sources.get(summary.replicaId()));
 
       origins.startServers();

@@ -1,7 +1,5 @@
 package org.gareplay.server.api;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
@@ -19,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
@@ -289,7 +289,8 @@ class FeedDurabilityTest {
         "POST feeds/%s/copy?id=%s&position_ms=0&timestamp_us=%s"
             .formatted(name, id, StartPoint.FIRST_PICTURE);
     byte[] backlog = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4();
-    LoopbackOrigins.parseSuccess(origins.sendRequest(0, origins.keys.readToken(Role.REPLICA), route, backlog));
+    LoopbackOrigins.parseSuccess(
+        origins.sendRequest(0, origins.keys.readToken(Role.REPLICA), route, backlog));
     origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 8))).isEqualTo(200);
     FanFeed feed = Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name));
@@ -347,7 +348,8 @@ class FeedDurabilityTest {
   void shouldLetOnlyReplicasChangeTheCopiesOfARecording() throws Exception {
     for (String token : List.of(origins.adminToken, fan)) {
       for (String route :
-          List.of("POST feeds/%s/copy?id=1", "DELETE feeds/%s/copy?id=1", "POST feeds/%s/collect")) {
+          List.of(
+              "POST feeds/%s/copy?id=1", "DELETE feeds/%s/copy?id=1", "POST feeds/%s/collect")) {
         assertThat(origins.sendRequest(0, token, route.formatted(name)).statusCode())
             .isEqualTo(403);
       }

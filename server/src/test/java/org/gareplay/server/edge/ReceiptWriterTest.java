@@ -24,7 +24,8 @@ class ReceiptWriterTest {
   @TempDir Path directory;
   private final BlockingQueue<String> errors = new LinkedBlockingQueue<>();
 
-  @SuppressWarnings("NullAway") // A feed without timer calls uses neither its edge nor its transport.
+  @SuppressWarnings(
+      "NullAway") // A feed without timer calls uses neither its edge nor its transport.
   private final OriginFeed feed = new OriginFeed(0, 1, null, () -> null);
 
   @Test

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.protocol.access.Revocation;
 import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica restarts on an old disk, and only a client knows of the later commits. */
@@ -66,6 +69,35 @@ class CommitReceiptTest {
       cluster.assertPublishesNothing();
       assertThat(IntStream.range(0, replicaCount).mapToObj(cluster::getProblem))
           .anyMatch(problem -> problem.contains("old copy"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void shouldAcceptNoRevokedTicketUntilARunningEdgeHasReconnected(int replicaCount) {
+    try (VirtualCluster cluster =
+        new VirtualCluster(replicaCount, 1, VirtualCluster.SHORT_FORMAT)) {
+      cluster.advanceMs(3000);
+      cluster.crashNode(PUBLISHER);
+      List<SimulatedDisk> oldDisks =
+          IntStream.range(0, replicaCount).mapToObj(cluster::copyDisk).toList();
+      cluster.executeCommand(0, new Command.RevokeTickets(List.of(new Revocation(7, 1))));
+      cluster.advanceMs(200);
+      cluster.setIsolated(EDGE, true);
+      restartReplicas(cluster, oldDisks);
+      cluster.scheduleEvent(cluster.nowUs + 1_000_000, () -> cluster.setIsolated(EDGE, false));
+
+      List<CommandResult> results = new ArrayList<>();
+      for (int stepCount = 0; stepCount < 100; stepCount++) {
+        for (VirtualCluster.Node node : cluster.nodes.subList(0, replicaCount)) {
+          node.scheduleCall(
+              cluster.nowUs, () -> node.origin.awaitCurrent(node.getLocalUs(), results::add));
+        }
+        cluster.advanceMs(50);
+      }
+      cluster.advanceMs(6000);
+
+      assertThat(results).hasSize(100 * replicaCount).noneMatch(CommandResult::isOk);
     }
   }
 
