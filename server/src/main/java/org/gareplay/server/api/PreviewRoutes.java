@@ -117,7 +117,7 @@ final class PreviewRoutes {
   private void sendPreview(Context context) throws IOException, InterruptedException {
     Clip clip = ClipRoutes.getVisibleClip(replica, context, context.pathParam("name"));
     if (clip.kind() != Clip.Kind.FAN_FEED) {
-      sendContent(context, clip.content(), "true".equals(context.queryParam("trim_end")));
+      sendContent(context, clip.content(), "true".equals(Requests.readQueryText(context, "trim_end")));
       return;
     }
     FanFeed.RecentVideo video = feeds.getRecentVideo(clip);
@@ -143,7 +143,7 @@ final class PreviewRoutes {
 
   private static int readPosition(Context context, String name) {
     return Requests.parseInteger(
-        name, Objects.toString(context.queryParam(name), ""), 0, Integer.MAX_VALUE);
+        name, Objects.toString(Requests.readQueryText(context, name), ""), 0, Integer.MAX_VALUE);
   }
 
   private void sendContent(Context context, Clip.Content content, boolean trimEnd)

@@ -271,6 +271,6 @@ final class RecordingReplicator implements AutoCloseable {
   }
 
   private static long readLong(Context context, String name) {
-    return Long.parseLong(Requests.requireField(context.queryParam(name), name));
+    return Long.parseLong(Requests.requireField(Requests.readQueryText(context, name), name));
   }
 }

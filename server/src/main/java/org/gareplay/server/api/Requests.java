@@ -1,5 +1,7 @@
 package org.gareplay.server.api;
 
+import org.eclipse.jetty.util.UrlEncoded;
+import org.eclipse.jetty.util.Fields;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -65,9 +67,20 @@ final class Requests {
     return value;
   }
 
+  /** {@link Context#queryParam} would use the body's charset, and omit what it cannot decode. */
+  static @Nullable String readQueryText(Context context, String name) {
+    Fields parameters = new Fields(/* caseSensitive= */ true);
+    try {
+      UrlEncoded.decodeUtf8To(Objects.requireNonNullElse(context.queryString(), ""), parameters);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("the query must be percent-encoded UTF-8", e);
+    }
+    return parameters.getValue(name);
+  }
+
   static int readQueryInteger(
       Context context, String name, int minimum, int maximum, int defaultValue) {
-    String text = context.queryParam(name);
+    String text = readQueryText(context, name);
     return text == null ? defaultValue : parseInteger(name, text, minimum, maximum);
   }
 
@@ -86,7 +99,7 @@ final class Requests {
   }
 
   static String readTitle(Context context, String defaultTitle) {
-    String title = Objects.requireNonNullElse(context.queryParam("title"), "").strip();
+    String title = Objects.requireNonNullElse(readQueryText(context, "title"), "").strip();
     return title.isEmpty() ? defaultTitle : Names.checkTitle(title);
   }
 }

@@ -95,7 +95,7 @@ final class UploadRoutes {
   }
 
   private static String chooseName(Context context) {
-    String requestedName = context.queryParam("name");
+    String requestedName = Requests.readQueryText(context, "name");
     if (requestedName != null) {
       ApiRouter.requireOperator(context, "choosing a name");
     }

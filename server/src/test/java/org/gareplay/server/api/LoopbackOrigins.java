@@ -1,5 +1,6 @@
 package org.gareplay.server.api;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -138,11 +139,18 @@ final class LoopbackOrigins implements AutoCloseable {
   /** Sends a request such as {@code "GET clips"}; a path that starts with a slash is absolute. */
   HttpResponse<byte[]> sendRequest(int id, String token, String route, byte[] body)
       throws IOException, InterruptedException {
+    return sendRequest(id, token, route, body, Map.of());
+  }
+
+  HttpResponse<byte[]> sendRequest(int id, String token, String route, byte[] body, Map<String, String> headers)
+      throws IOException, InterruptedException {
     String[] parts = route.split(" ", 2);
     URI uri =
         venue.origins().get(id).getHttpAddress().toHttpUri().resolve("/api/v1/").resolve(parts[1]);
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
+    headers.forEach(request::header);
     return client.send(
-        HttpRequest.newBuilder(uri)
+        request
             .header("Authorization", "Bearer " + token)
             .method(parts[0], HttpRequest.BodyPublishers.ofByteArray(body))
             .build(),
