@@ -36,6 +36,9 @@ public final class StatusClient {
   private final HttpClient client;
   private final String monitorToken;
 
+  /** Later rounds reuse their connections, and have no limit. */
+  private int concurrencyLimit = 8;
+
   public StatusClient(VenueFile venue, KeyDirectory keys) throws IOException {
     this.venue = venue;
     monitorToken = keys.readToken(Role.MONITOR);
@@ -43,16 +46,17 @@ public final class StatusClient {
   }
 
   public DeploymentStatus fetchStatus() {
-    var origins =
-        requestReports(venue.origins(), "/api/v1/status", monitorToken, OriginStatus.class);
-    var edges = requestReports(venue.edges(), "/status", monitorToken, EdgeReport.class);
+    RequestWindow window = new RequestWindow(concurrencyLimit);
+    concurrencyLimit = venue.origins().size() + venue.edges().size();
+    var origins = requestReports(venue.origins(), "/api/v1/status", window, OriginStatus.class);
+    var edges = requestReports(venue.edges(), "/status", window, EdgeReport.class);
     return new DeploymentStatus(
         origins.stream().map(CompletableFuture::join).toList(),
         edges.stream().map(CompletableFuture::join).toList());
   }
 
   private <T> List<CompletableFuture<DeploymentStatus.Node<T>>> requestReports(
-      List<VenueFile.Node> nodes, String path, String token, Class<T> reportType) {
+      List<VenueFile.Node> nodes, String path, RequestWindow window, Class<T> reportType) {
     return IntStream.range(0, nodes.size())
         .mapToObj(
             id -> {
@@ -60,12 +64,9 @@ public final class StatusClient {
               HttpRequest request =
                   HttpRequest.newBuilder(url.resolve(path))
                       .timeout(TIMEOUT)
-                      .header("Authorization", "Bearer " + token)
+                      .header("Authorization", "Bearer " + monitorToken)
                       .build();
-              return client
-                  .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                  // The request's own timeout ends with the headers.
-                  .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              return window.startRequest(() -> sendRequest(request))
                   .thenApply(
                       response ->
                           new DeploymentStatus.Node<>(
@@ -75,6 +76,13 @@ public final class StatusClient {
                           new DeploymentStatus.Node<>(id, url, null, describeFailure(failure)));
             })
         .toList();
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> sendRequest(HttpRequest request) {
+    return client
+        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        // The request's own timeout ends with the headers.
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private static String describeFailure(Throwable failure) {
