@@ -236,7 +236,7 @@ final class IngestService {
       return null;
     }
     long endMs = findEndMs(capture);
-    boolean timed = endMs != MatchClock.UNKNOWN;
+    boolean timed = endMs != MatchClock.UNKNOWN && !followsSavedVideo(stream, publisherId, capture);
     Directory.Entry entry = state.findStream(stream);
     if ((entry != null && entry.stopped())
         || (timed
@@ -253,6 +253,22 @@ final class IngestService {
             && !index.endsWithToken(capture.previousToken())
             && !isFanFeed(stream);
     return superseded ? "another publisher saved later video of stream \"" + stream + "\"" : null;
+  }
+
+  /**
+   * Returns whether the order of one spool proves that {@code capture} follows the saved video and
+   * each stop. That overrules a capture time that only wall clocks provide.
+   */
+  private boolean followsSavedVideo(
+      String stream, long publisherId, OriginMessage.Capture capture) {
+    SavedSegment latest = getIndex(stream).getLatest();
+    PublisherSession session = sessionsByStream.get(stream);
+    return capture.recordedMs() == MatchClock.UNKNOWN
+        && latest != null
+        && session != null
+        && session.publisherId == publisherId
+        && PublisherIds.continuesRun(publisherId, latest.publisherId())
+        && !state.getStreamHistory().wasStopped(stream, latest.capturedAtMs(), Long.MAX_VALUE);
   }
 
   /** Returns the match time at the end of {@code capture}, or {@link MatchClock#UNKNOWN}. */

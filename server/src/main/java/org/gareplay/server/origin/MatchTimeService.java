@@ -60,10 +60,8 @@ final class MatchTimeService {
   private long correctionEndUs = Long.MAX_VALUE;
   private long nextPingUs;
 
-  /**
-   * How far the latest wall clock of a follower was ahead, while no replica knew the match time.
-   */
-  private long followerWallLeadMs;
+  /** How far each follower's wall clock was ahead, while no replica knew the match time. */
+  private final Map<Integer, Long> wallLeadsMsByReplicaId = new TreeMap<>();
 
   private long pingCount;
 
@@ -247,10 +245,13 @@ final class MatchTimeService {
       stepClock(context.getNowUs() + host.getWallClockOffsetUs());
     } else if (clock.isRunning() || pingCount > WITNESS_PING_COUNT) {
       logger.info("No running server knows the match time; resuming after the last log entry");
+      List<Long> leadsMs = new ArrayList<>(wallLeadsMsByReplicaId.values());
+      leadsMs.add(0L);
+      Collections.sort(leadsMs);
       // Resuming too late costs only unused segment numbers, so the latest wall clock counts.
       long outageMs =
           getWallClockMs()
-              + followerWallLeadMs
+              + leadsMs.get(leadsMs.size() - 1)
               - state.getLastWallOffsetMs()
               - state.getLastEntryTimeMs();
       // Clocks that precede the last entry were reset, so the outage may have had any length.
@@ -258,6 +259,8 @@ final class MatchTimeService {
           outageMs < 0 && state.getLastWallOffsetMs() != MatchEntry.UNKNOWN_WALL_OFFSET_MS;
       long jumpMs = reset ? MAX_JUMP_MS : Math.max(HORIZON_MS, Math.min(outageMs, MAX_JUMP_MS));
       stepClock(lastEntryUs + 1000 * jumpMs);
+      // The next entry's wall offset gives the size of the jump; see ClockJumps.
+      referenceWallOffsetMs += leadsMs.get(leadsMs.size() / 2);
     }
   }
 
@@ -309,8 +312,7 @@ final class MatchTimeService {
     if (witnessUs != MatchClock.UNKNOWN) {
       updateWallOffset(replicaId, wallOffsetMs);
     } else if (!clock.isRunning()) {
-      followerWallLeadMs =
-          Math.max(followerWallLeadMs, pongSentUs / 1000 + wallOffsetMs - getWallClockMs());
+      wallLeadsMsByReplicaId.put(replicaId, pongSentUs / 1000 + wallOffsetMs - getWallClockMs());
     }
     // Edges get no key before the log holds the revocations that a majority carries.
     if (!accessCarried) {

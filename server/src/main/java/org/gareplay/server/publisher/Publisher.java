@@ -1,5 +1,6 @@
 package org.gareplay.server.publisher;
 
+import org.gareplay.server.origin.PublisherIds;
 import java.util.SplittableRandom;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
@@ -35,12 +36,14 @@ public final class Publisher {
   private final long randomSeed;
   private final PublisherHost host;
   private final Spool spool;
+  private final @Nullable Long previousRunId;
   private final ReceiptFile receipts;
   private final SyncQueue syncQueue;
   private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
 
   private @Nullable SplittableRandom random;
   private long publisherId;
+  private boolean runIdWritten;
   private long nextProbeUs;
 
   /** The replica that takes the chunks, or -1 until a probe is answered. */
@@ -80,6 +83,7 @@ public final class Publisher {
     this.randomSeed = randomSeed;
     this.host = host;
     spool = new Spool(disk, stream);
+    previousRunId = spool.readRunId();
     receipts = new ReceiptFile(disk);
     link.addReceipt(receipts.getLatest());
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
@@ -116,7 +120,11 @@ public final class Publisher {
       random =
           new SplittableRandom(
               new SplittableRandom(randomSeed + stream.hashCode()).nextLong() + nowUs);
-      publisherId = random.nextLong();
+      long randomBits = random.nextLong();
+      publisherId =
+          previousRunId == null
+              ? randomBits
+              : PublisherIds.createSuccessorId(previousRunId, randomBits);
     }
     return random;
   }
@@ -180,6 +188,10 @@ public final class Publisher {
         && spool.isOldestComplete()) {
       lastRefusalReason = "";
       removeOldestSegment(nowUs);
+      if (!runIdWritten && spool.writeRunId(publisherId)) {
+        runIdWritten = true;
+        syncQueue.runAfterSync(() -> {});
+      }
       storeReceipt(nowUs, acknowledgement.receipt());
       host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());
       sendChunks();

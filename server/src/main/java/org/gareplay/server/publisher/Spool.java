@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spool {
   private static final int FORMAT_VERSION = 3;
+  private static final String RUN_FILE_NAME = "last-run";
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.spool");
 
   /** Covers the framing and the file system's own blocks. */
@@ -193,6 +194,29 @@ final class Spool {
             OriginMessage.readTime(frame), version == 2 ? MatchClock.UNKNOWN : frame.readInt64()),
         frame.readBoolean(),
         OriginMessage.readChunk(frame));
+  }
+
+  /** Returns the id that {@link #writeRunId} has stored, or null if there is no valid one. */
+  @Nullable Long readRunId() {
+    int size = Frames.HEADER_BYTES + 1 + Long.BYTES;
+    WireReader frame =
+        disk.getSize(RUN_FILE_NAME) == size
+            ? Frames.openFrame(disk.readBytes(RUN_FILE_NAME, 0, size), 0, size)
+            : null;
+    return frame == null || frame.readUint8() != FORMAT_VERSION ? null : frame.readInt64();
+  }
+
+  /** Returns false if the disk is full. */
+  boolean writeRunId(long publisherId) {
+    if (disk.getFreeBytes() < MIN_FREE_BYTES) {
+      return false;
+    }
+    disk.truncateFile(RUN_FILE_NAME, 0);
+    disk.appendBytes(
+        RUN_FILE_NAME,
+        Frames.encodeFrame(
+            new WireWriter().writeInt8(FORMAT_VERSION).writeInt64(publisherId).toByteArray()));
+    return true;
   }
 
   boolean hasSpaceFor(CaptureChunk chunk) {

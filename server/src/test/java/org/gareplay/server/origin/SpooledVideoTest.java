@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
@@ -119,6 +120,42 @@ class SpooledVideoTest extends ShortSegmentFixture {
       cluster.startNode(PUBLISHER);
       cluster.advanceMs(3000);
     }
+
+    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0", "30, 60", "86400, 0"})
+  void shouldSaveARestartedPublishersSpoolAfterTheOriginsClocksStepBack(int stepS, int outageS) {
+    cluster.crashNode(VirtualCluster.EDGE);
+    cluster.advanceMs(100);
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(2000);
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(2000);
+    cluster.capturing = false;
+    cluster.advanceMs(1000L * outageS);
+    cluster.nodes.subList(0, 3).forEach(node -> node.wallClockOffsetUs -= 1_000_000L * stepS);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(6000);
+
+    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldSaveANewSpoolAfterARestartWithOneSlowClock(int slowId) {
+    cluster.nodes.get(slowId).wallClockOffsetUs -= 30_000_000;
+    cluster.advanceMs(1100);
+    cluster.crashNode(VirtualCluster.EDGE);
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    cluster.replaceDisk(PUBLISHER, new SimulatedDisk());
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(4000);
+    cluster.capturing = false;
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(6000);
 
     assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
   }
