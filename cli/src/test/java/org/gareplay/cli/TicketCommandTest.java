@@ -1,5 +1,6 @@
 package org.gareplay.cli;
 
+import org.gareplay.server.backup.Backups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -160,8 +161,38 @@ class TicketCommandTest {
     assertThat(getStatusCode(tokens.get(1))).isEqualTo(401);
   }
 
-  /** Runs {@code match new} once with each of {@code options}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotCarryResetRevocationsOfARestoredMatch(boolean repeated) throws Exception {
+    List<String> tokens = issueTokens(SEATS, "keygen", "--tickets");
+    tokens.forEach(token -> deployment.runCommand("ticket", "revoke", token));
+    stopOrigin();
+    Backups backups = new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey());
+    Path backup = directory.resolve("backup");
+    backups.createBackup(List.of(directory.resolve("first")), backup);
+    startNewMatch("--reset-access");
+    Path data = prepareNewMatch("--");
+    backups.restoreBackup(backup, data);
+    startOrigin(data.toString());
+    if (repeated) {
+      deployment.runCommand("ticket", "revoke", tokens.get(1));
+    }
+
+    startNewMatch("--");
+
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(repeated ? 401 : 200);
+    deployment.runCommand("ticket", "revoke", tokens.get(0));
+    startNewMatch("--");
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(401);
+  }
+
   private void startNewMatch(String... options) throws Exception {
+    startOrigin(prepareNewMatch(options).toString());
+  }
+
+  /** Runs {@code match new} once with each of {@code options}, and returns the directory. */
+  private Path prepareNewMatch(String... options) throws Exception {
     Path data = origin.getReplica().getOptions().dataDirectory();
     stopOrigin();
     for (String option : options) {
@@ -170,7 +201,7 @@ class TicketCommandTest {
       assertThat(TestDeployment.runPlainCommand("match", "new", option, data.toString()).error())
           .isEmpty();
     }
-    startOrigin(data.toString());
+    return data;
   }
 
   @ParameterizedTest

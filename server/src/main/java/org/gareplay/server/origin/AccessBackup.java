@@ -21,13 +21,19 @@ final class AccessBackup {
   private final Disk disk;
   private final Set<Integer> phoneIds = new TreeSet<>();
   private final Set<Integer> unwrittenPhoneIds = new TreeSet<>();
+  private final Set<Integer> resetPhoneIds;
+
+  /** Logged revocations of {@link #resetPhoneIds}. They count unless a restore follows them. */
+  private final Set<Integer> provisionalPhoneIds = new TreeSet<>();
+
   private boolean keyRetired;
   private boolean intact;
   private boolean writeDue;
   private boolean rewriteDue = true;
 
   /** Reads the valid frames at the start of the file. */
-  AccessBackup(Disk disk) {
+  AccessBackup(Disk disk, Set<Integer> resetPhoneIds) {
+    this.resetPhoneIds = resetPhoneIds;
     this.disk = disk;
     byte[] bytes = readFile();
     int offset = 0;
@@ -54,33 +60,58 @@ final class AccessBackup {
     return intact;
   }
 
-  CarriedAccess getRestrictions() {
-    return new CarriedAccess(keyRetired, phoneIds);
+  CarriedAccess collectRestrictions() {
+    confirmProvisionalIds();
+    Set<Integer> resetIds = new TreeSet<>(resetPhoneIds);
+    resetIds.removeAll(phoneIds);
+    return new CarriedAccess(keyRetired, phoneIds, resetIds);
   }
 
   void addChange(Change change) {
     if (change.privateKey().length > 0) {
       addRestrictions(new CarriedAccess(true, Set.of()));
     }
-    if (change.access() != null) {
-      addRestrictions(
-          new CarriedAccess(false, Set.copyOf(change.access().listPermanentPhoneIds())));
+    AccessChange access = change.access();
+    if (access == null) {
+      return;
     }
+    if (access.secret().length > 0) {
+      markRestored();
+    }
+    for (int phoneId : access.listPermanentPhoneIds()) {
+      if (resetPhoneIds.contains(phoneId)) {
+        provisionalPhoneIds.add(phoneId);
+      } else {
+        addPhoneId(phoneId);
+      }
+    }
+  }
+
+  void markRestored() {
+    provisionalPhoneIds.clear();
+  }
+
+  private void confirmProvisionalIds() {
+    provisionalPhoneIds.forEach(this::addPhoneId);
+    provisionalPhoneIds.clear();
   }
 
   void addRestrictions(CarriedAccess added) {
     writeDue |= added.keyRetired() && !keyRetired;
     keyRetired |= added.keyRetired();
-    for (int phoneId : added.seasonPhoneIds()) {
-      if (phoneIds.add(phoneId)) {
-        unwrittenPhoneIds.add(phoneId);
-        writeDue = true;
-      }
+    added.seasonPhoneIds().forEach(this::addPhoneId);
+  }
+
+  private void addPhoneId(int phoneId) {
+    if (phoneIds.add(phoneId)) {
+      unwrittenPhoneIds.add(phoneId);
+      writeDue = true;
     }
   }
 
-  /** Requires a replica that has caught up, because an intact file passes for a complete one. */
+  /** Requires a replica that has caught up and has applied any restore, because an intact file passes for a complete one. */
   void writeDueFrame(SyncQueue syncQueue) {
+    confirmProvisionalIds();
     if (!writeDue && !rewriteDue) {
       return;
     }

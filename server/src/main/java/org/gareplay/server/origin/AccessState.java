@@ -70,6 +70,8 @@ public final class AccessState {
       keys.addKey(ContentKey.createLastKey(change.secret()));
       // Hashing the whole chain takes up to 100 ms, which must not add to a failover.
       keys.deriveKey(1);
+      // After a reset of access, only a repeated revocation is carried into the next match.
+      permanentPhoneIds.clear();
       // A backup lacks the replacements that were issued after it.
       revocationsByLogIndex.values().stream()
           .flatMap(List::stream)

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -19,11 +20,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyRetired whether a rotation has retired {@code signing.key}
  * @param seasonPhoneIds the season tickets that were revoked by their tokens
+ * @param resetPhoneIds those whose revocations were dropped, which a restored log must not repeat
  */
-public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
+public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds, Set<Integer> resetPhoneIds) {
   public static final String FILE_NAME = "carried-access";
 
   private static final int FORMAT_VERSION = 1;
+
+  /** Precedes {@link #resetPhoneIds}. No phone id is negative. */
+  private static final int SEPARATOR = -1;
+
+  CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
+    this(keyRetired, seasonPhoneIds, Set.of());
+  }
 
   static CarriedAccess readFile(Disk disk) {
     int size = (int) disk.getSize(FILE_NAME);
@@ -40,10 +49,17 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
     }
     boolean keyRetired = in.readBoolean();
     Set<Integer> phoneIds = new TreeSet<>();
+    Set<Integer> resetIds = new TreeSet<>();
+    Set<Integer> target = phoneIds;
     while (in.getRemaining() > 0) {
-      phoneIds.add(in.readInt32());
+      int value = in.readInt32();
+      if (value == SEPARATOR) {
+        target = resetIds;
+      } else {
+        target.add(value);
+      }
     }
-    return new CarriedAccess(keyRetired, phoneIds);
+    return new CarriedAccess(keyRetired, phoneIds, resetIds);
   }
 
   /**
@@ -51,25 +67,38 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
    * may hide a rotation, so it retires the key.
    */
   public static CarriedAccess collectRestrictions(ReadOnlyDisk disk) {
-    AccessBackup backup = new AccessBackup(disk);
-    backup.addRestrictions(readFile(disk));
+    CarriedAccess earlier = readFile(disk);
+    AccessBackup backup = new AccessBackup(disk, earlier.resetPhoneIds);
+    backup.addRestrictions(earlier);
     backup.addRestrictions(new CarriedAccess(StoredLog.isDamaged(disk), Set.of()));
-    StoredLog.visitPayloads(disk, payload -> backup.addChange(MatchEntry.parseChange(payload)));
-    return backup.getRestrictions();
+    AtomicLong pendingRestoreId = new AtomicLong(earlier.resetPhoneIds.isEmpty() ? 0 : StoredLog.readRestoreId(disk));
+    StoredLog.visitPayloads(
+        disk,
+        payload -> {
+          Change change = MatchEntry.parseChange(payload);
+          pendingRestoreId.compareAndSet(change.requestId(), 0);
+          backup.addChange(change);
+        });
+    if (pendingRestoreId.get() != 0) {
+      backup.markRestored();
+    }
+    return backup.collectRestrictions();
   }
 
   /** Returns whether {@link #collectRestrictions} may miss a revocation that was stored. */
   public static boolean mayLackRevocations(ReadOnlyDisk disk) {
-    return !new AccessBackup(disk).isIntact() && StoredLog.isDamaged(disk);
+    return !new AccessBackup(disk, Set.of()).isIntact() && StoredLog.isDamaged(disk);
   }
 
   public CarriedAccess withoutRevocations() {
-    return new CarriedAccess(keyRetired, Set.of());
+    Set<Integer> resetIds = new TreeSet<>(resetPhoneIds);
+    resetIds.addAll(seasonPhoneIds);
+    return new CarriedAccess(keyRetired, Set.of(), resetIds);
   }
 
   /** Writes no file if there is nothing to carry. */
   public void writeFile(Path directory) throws IOException {
-    if (keyRetired || !seasonPhoneIds.isEmpty()) {
+    if (keyRetired || !seasonPhoneIds.isEmpty() || !resetPhoneIds.isEmpty()) {
       DirectoryMarkers.writeFile(directory.resolve(FILE_NAME), encodeFrame());
     }
   }
@@ -77,6 +106,10 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
   byte[] encodeFrame() {
     WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION).writeBoolean(keyRetired);
     seasonPhoneIds.forEach(out::writeInt32);
+    if (!resetPhoneIds.isEmpty()) {
+      out.writeInt32(SEPARATOR);
+      resetPhoneIds.forEach(out::writeInt32);
+    }
     return Frames.encodeFrame(out.toByteArray());
   }
 }

@@ -69,12 +69,13 @@ public final class Origin {
     context.setNowUs(nowUs);
     log = new ReplicatedLog(context);
     state = new MatchState(log, new Signer(config.signingKey()));
-    state.getAccess().setCarriedAccess(CarriedAccess.readFile(disk));
+    CarriedAccess carried = CarriedAccess.readFile(disk);
+    state.getAccess().setCarriedAccess(carried);
     Replica replica = new Replica(config, host, context, log, state);
     time = new MatchTimeService(replica);
     receipts = new CommitReceipts(replica, time);
     clients = new ClientTransport(replica);
-    accessBackup = new AccessBackup(disk);
+    accessBackup = new AccessBackup(disk, carried.resetPhoneIds());
     entries = new EntryWriter(replica, time, peaks, accessBackup);
     feed = new FeedService(replica, time, clients);
     long sessionId = random.nextLong();
@@ -322,7 +323,7 @@ public final class Origin {
       commands.advanceCommands();
       entries.proposeDueEntries();
     } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);
-    if (log.isCaughtUp()) {
+    if (log.isCaughtUp() && log.findPendingRestoreId() == 0) {
       accessBackup.writeDueFrame(syncQueue);
     }
     syncQueue.startPendingSync(nowUs);

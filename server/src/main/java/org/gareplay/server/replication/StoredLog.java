@@ -1,5 +1,8 @@
 package org.gareplay.server.replication;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import io.microraft.model.log.LogEntry;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -87,9 +90,11 @@ public record StoredLog(
     }
   }
 
-  /** Visits the payload of each readable entry, also of damaged logs and uncommitted entries. */
+  /** Visits the payload of each readable entry, also of damaged logs and uncommitted entries, oldest first. */
   public static void visitPayloads(ReadOnlyDisk disk, Consumer<byte[]> visitor) {
-    for (String name : DamagedLog.listLogFiles(disk)) {
+    List<String> names = new ArrayList<>(DamagedLog.listLogFiles(disk));
+    Collections.reverse(names);
+    for (String name : names) {
       LogReader reader = new LogReader(disk, name);
       LogReader.LogRecord record;
       while ((record = reader.readNextRecord()) != null) {
@@ -122,6 +127,13 @@ public record StoredLog(
     return reader.getUnreadableEnd() > 0
         || (!trusted
             && (LogStore.hasSegmentFiles(disk) || DamagedLog.listLogFiles(disk).size() > 1));
+  }
+
+  /** Returns the id of the latest restore, which the log may not record yet, or 0. */
+  public static long readRestoreId(ReadOnlyDisk disk) {
+    long markedId = DirectoryMarkers.readRestoreId(disk);
+    LogReader.State state = markedId == 0 ? new DamagedLog(disk, FILE_NAME).getState() : null;
+    return state == null ? markedId : state.restoreId();
   }
 
   /** Returns a function from a blob to the name of its intact file, or null. It needs no log. */
