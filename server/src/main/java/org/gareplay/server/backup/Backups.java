@@ -18,13 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
 import org.gareplay.server.api.RecordingBackup;
-import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.StoredMatch;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -63,6 +60,9 @@ public final class Backups {
       boolean partial,
       @Nullable String lastEntryAt,
       long recordingBytes) {}
+
+  /** Where a blob's file is. Files with their final names share one, which saves a path each. */
+  private record Source(Path directory, @Nullable String temporaryName) {}
 
   private final byte[] signingKey;
   private final boolean partialAllowed;
@@ -103,7 +103,7 @@ public final class Backups {
       }
       StoredMatch match = new StoredMatch(copy, signingKey);
       complete &= copySegmentFiles(match, dataDirectories, copy);
-      RecordingBackup.copyRecordings(listOpenFeeds(match), dataDirectories, copy);
+      RecordingBackup.copyRecordings(match.getOpenFeedNames(), dataDirectories, copy);
       complete &= checkFeedMajority(match, dataDirectories);
       Summary summary = createSummary(match, copy, !complete);
       Files.writeString(
@@ -115,12 +115,6 @@ public final class Backups {
       staged.commitContent();
       return summary;
     }
-  }
-
-  private static Set<String> listOpenFeeds(StoredMatch match) {
-    return match.getState().getCatalogue().listClips(Clip::isApprovedFeed).stream()
-        .map(Clip::name)
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns whether {@code directories} have each accepted piece, which only a majority stores. */
@@ -136,7 +130,7 @@ public final class Backups {
         // A directory whose replica is unknown does not count.
       }
     }
-    Set<String> feedNames = listOpenFeeds(match);
+    Set<String> feedNames = match.getOpenFeedNames();
     int replicaCount = match.getConfig().replicaCount();
     boolean complete =
         feedNames.isEmpty()
@@ -207,7 +201,7 @@ public final class Backups {
   private Summary verifyContent(Path directory, Summary expected) throws IOException {
     StoredMatch match = openMatch(directory, expected);
     boolean complete =
-        locateSegmentFiles(match, List.of(directory)).size() == match.listBlobs().size();
+        !locateSegmentFiles(match, List.of(directory)).contains(null);
     long recordingBytes = RecordingBackup.countBytes(directory);
     if (recordingBytes != expected.recordingBytes() && !partialAllowed) {
       throw new StorageFormatException(
@@ -229,7 +223,7 @@ public final class Backups {
       Path copy = createPrivateDirectory(staged.getPath());
       copyPrivateFile(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
       copySegmentFiles(match, List.of(backup), copy);
-      RecordingBackup.copyRecordings(listOpenFeeds(match), List.of(backup), copy);
+      RecordingBackup.copyRecordings(match.getOpenFeedNames(), List.of(backup), copy);
       summary = verifyContent(copy, summary);
       DirectoryMarkers.writeRestoredMarker(copy);
       if (inPlace) {
@@ -268,7 +262,7 @@ public final class Backups {
         match.getConfig().replicaId(),
         match.getConfig().replicaCount(),
         formatMatchId(match),
-        match.getState().getTotalSegmentCount(),
+        match.getSegmentCount(),
         computeLogHash(directory),
         partial,
         Objects.toString(match.findLastEntryTime(), null),
@@ -276,7 +270,7 @@ public final class Backups {
   }
 
   private static String formatMatchId(StoredMatch match) {
-    return HexFormat.of().toHexDigits(match.getState().getMatchId());
+    return HexFormat.of().toHexDigits(match.getMatchId());
   }
 
   private static String computeLogHash(Path directory) throws IOException {
@@ -293,42 +287,53 @@ public final class Backups {
   }
 
   /**
-   * Returns, by its final name, an intact copy of each file of {@code match}. Unless a partial
-   * match is allowed, it throws if one has none.
+   * Returns the source of an intact copy of each blob of {@code match}, or null if it has none. That
+   * throws unless a partial match is allowed.
    */
-  private Map<String, Path> locateSegmentFiles(StoredMatch match, List<Path> directories) {
-    Map<String, Path> pathsByName = new LinkedHashMap<>();
-    List<BlobId> missing = new ArrayList<>(match.listBlobs());
+  private List<@Nullable Source> locateSegmentFiles(StoredMatch match, List<Path> directories) {
+    List<BlobId> blobs = match.listBlobs();
+    List<@Nullable Source> sources = new ArrayList<>(Collections.nCopies(blobs.size(), null));
     for (Path directory : directories) {
       Function<BlobId, @Nullable String> finder =
           StoredLog.createFileFinder(new ReadOnlyDisk(directory));
-      for (BlobId blob : missing) {
-        String name = finder.apply(blob);
+      Source shared = new Source(directory, null);
+      for (int index = 0; index < blobs.size(); index++) {
+        BlobId blob = blobs.get(index);
+        String name = sources.get(index) == null ? finder.apply(blob) : null;
         if (name != null) {
-          pathsByName.put(blob.getFileName(), directory.resolve(name));
+          sources.set(index, name.equals(blob.getFileName()) ? shared : new Source(directory, name));
         }
       }
-      missing.removeIf(blob -> pathsByName.containsKey(blob.getFileName()));
     }
-    if (!missing.isEmpty() && !partialAllowed) {
+    if (sources.contains(null) && !partialAllowed) {
       throw new StorageFormatException(
           "file %s is missing or corrupt in %s; --allow-partial leaves out all %d such files"
-              .formatted(missing.get(0).getFileName(), directories, missing.size()));
+              .formatted(
+                  blobs.get(sources.indexOf(null)).getFileName(),
+                  directories,
+                  Collections.frequency(sources, null)));
     }
-    return pathsByName;
+    return sources;
   }
 
   /** Returns whether no file is missing. Also syncs the log, which {@code target} holds. */
-  private boolean copySegmentFiles(StoredMatch match, List<Path> sources, Path target)
+  private boolean copySegmentFiles(StoredMatch match, List<Path> directories, Path target)
       throws IOException {
-    List<Path> copies = new ArrayList<>(List.of(target.resolve(StoredLog.FILE_NAME)));
-    Map<String, Path> files = locateSegmentFiles(match, sources);
-    for (Map.Entry<String, Path> file : files.entrySet()) {
-      copies.add(copyPrivateFile(file.getValue(), target.resolve(file.getKey())));
+    List<@Nullable Source> sources = locateSegmentFiles(match, directories);
+    List<BlobId> copied = new ArrayList<>();
+    for (int index = 0; index < sources.size(); index++) {
+      Source source = sources.get(index);
+      if (source != null) {
+        BlobId blob = match.listBlobs().get(index);
+        String name = Objects.requireNonNullElse(source.temporaryName(), blob.getFileName());
+        copyPrivateFile(source.directory().resolve(name), target.resolve(blob.getFileName()));
+        copied.add(blob);
+      }
     }
+    syncFile(target.resolve(StoredLog.FILE_NAME));
     // Concurrent syncs share the file system's journal commits.
-    copies.parallelStream().forEach(Backups::syncFile);
-    return files.size() == match.listBlobs().size();
+    copied.parallelStream().forEach(blob -> syncFile(target.resolve(blob.getFileName())));
+    return copied.size() == sources.size();
   }
 
   /** The copy is writable for its owner, also if {@code source} is write-protected. */

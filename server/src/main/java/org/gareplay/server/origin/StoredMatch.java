@@ -1,5 +1,8 @@
 package org.gareplay.server.origin;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -11,17 +14,29 @@ import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StorageFormatException;
 import org.jspecify.annotations.Nullable;
 
-/** The match that a replica would load from a data directory. Reading it changes no file. */
+/**
+ * Describes the match that a replica would load from a data directory. Reading it changes no file.
+ * It retains neither the log nor the state, because one command opens several.
+ */
 public final class StoredMatch {
-  private final ReadOnlyDisk disk;
-  private final StoredLog stored;
-  private final MatchState state;
+  private final ReplicaConfig config;
+  private final int entryCount;
+  private final long commitIndex;
+  private final int lastTerm;
+  private final long runningId;
+  private final boolean complete;
+  private final boolean outdated;
+  private final long matchId;
+  private final int segmentCount;
+  private final @Nullable Instant lastEntryTime;
+  private final Set<String> openFeedNames;
+  private final List<BlobId> blobs;
 
   /** Applies the whole log, which must have been signed with {@code signingKey}. */
   public StoredMatch(Path directory, byte[] signingKey) {
-    disk = new ReadOnlyDisk(directory);
-    stored = StoredLog.openLog(disk);
-    state = new MatchState(stored.log(), new Signer(signingKey));
+    ReadOnlyDisk disk = new ReadOnlyDisk(directory);
+    StoredLog stored = StoredLog.openLog(disk);
+    MatchState state = new MatchState(stored.log(), new Signer(signingKey));
     for (int index = 1; index <= stored.entryCount(); index++) {
       byte[] payload = stored.log().readPayload(index);
       try {
@@ -32,58 +47,81 @@ public final class StoredMatch {
         throw new StorageFormatException("log entry " + index + " is malformed: " + e.getMessage());
       }
     }
+    config = stored.config();
+    entryCount = stored.entryCount();
+    commitIndex = stored.commitIndex();
+    lastTerm = stored.lastTerm();
+    runningId = stored.runningId();
+    complete = stored.complete();
+    outdated = stored.outdated();
+    matchId = state.getMatchId();
+    segmentCount = state.getTotalSegmentCount();
+    lastEntryTime =
+        state.getLastWallOffsetMs() == MatchEntry.UNKNOWN_WALL_OFFSET_MS
+            ? null
+            : Instant.ofEpochMilli(state.getLastEntryTimeMs() + state.getLastWallOffsetMs());
+    openFeedNames =
+        state.getCatalogue().listClips(Clip::isApprovedFeed).stream()
+            .map(Clip::name)
+            .collect(Collectors.toCollection(TreeSet::new));
+    blobs =
+        stored.blobs().stream().filter(blob -> !disk.isDeleted(blob.getFileName())).distinct().toList();
   }
 
   public ReplicaConfig getConfig() {
-    return stored.config();
+    return config;
   }
 
   /** Returns whether the log by itself proves that it has every acknowledged change. */
   public boolean isComplete() {
-    return stored.complete();
+    return complete;
   }
 
   /** Returns whether {@code other} proves that the match continued after this log's clean end. */
   public boolean isSupersededBy(StoredMatch other) {
-    return isComplete() && stored.entryCount() < other.stored.commitIndex();
+    return isComplete() && entryCount < other.commitIndex;
   }
 
   /** Returns whether this log ends after {@code other}'s, as Raft compares candidates. */
   public boolean isNewerThan(StoredMatch other) {
-    int order = Integer.compare(stored.lastTerm(), other.stored.lastTerm());
-    return order > 0 || (order == 0 && stored.entryCount() > other.stored.entryCount());
+    int order = Integer.compare(lastTerm, other.lastTerm);
+    return order > 0 || (order == 0 && entryCount > other.entryCount);
   }
 
   /** Returns an id that differs between matches, and between restores of one match. */
   public long getRunningId() {
-    return stored.runningId();
+    return runningId;
   }
 
   /** Returns the wall-clock time of the last entry, or null if its version has none. */
   public @Nullable Instant findLastEntryTime() {
-    return state.getLastWallOffsetMs() == MatchEntry.UNKNOWN_WALL_OFFSET_MS
-        ? null
-        : Instant.ofEpochMilli(state.getLastEntryTimeMs() + state.getLastWallOffsetMs());
+    return lastEntryTime;
   }
 
   public int getEntryCount() {
-    return stored.entryCount();
+    return entryCount;
   }
 
-  public MatchState getState() {
-    return state;
+  public long getMatchId() {
+    return matchId;
+  }
+
+  public int getSegmentCount() {
+    return segmentCount;
+  }
+
+  /** Returns the names of the approved fan feeds that have not ended. */
+  public Set<String> getOpenFeedNames() {
+    return openFeedNames;
   }
 
   /** Returns whether a client has proved that the log lacks acknowledged changes. */
   public boolean isOutdated() {
-    return stored.outdated();
+    return outdated;
   }
 
   /** Returns the blobs that the match needs, which excludes those of rejected uploads. */
   public List<BlobId> listBlobs() {
-    return stored.blobsByIndex().values().stream()
-        .filter(blob -> !disk.isDeleted(blob.getFileName()))
-        .distinct()
-        .toList();
+    return blobs;
   }
 }

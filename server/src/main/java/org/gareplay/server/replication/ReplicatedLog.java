@@ -268,6 +268,10 @@ public final class ReplicatedLog {
     return peers.hasHeardAllPeers();
   }
 
+  LogStore getStore() {
+    return store;
+  }
+
   public int getAppliedIndex() {
     return appliedIndex;
   }

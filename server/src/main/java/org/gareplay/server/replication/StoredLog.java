@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import io.microraft.model.log.LogEntry;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param runningId differs between matches, and between restores of one match
  * @param complete whether the log provably holds every entry that was committed while it was in use
  * @param outdated whether a client has proved that the log lacks committed entries
- * @param blobsByIndex the blob of each entry that has one
+ * @param blobs those of the entries, in log order
  */
 public record StoredLog(
     ReplicaConfig config,
@@ -36,7 +34,7 @@ public record StoredLog(
     long runningId,
     boolean complete,
     boolean outdated,
-    SortedMap<Integer, BlobId> blobsByIndex) {
+    List<BlobId> blobs) {
   public static final String FILE_NAME = LogStore.FILE_NAME;
 
   /** The first record is a state record, which is smaller than this. */
@@ -49,15 +47,16 @@ public record StoredLog(
   public static StoredLog openLog(ReadOnlyDisk disk) {
     ReplicaContext context = createContext(readConfig(disk), disk);
     ReplicaConfig config = context.getConfig();
-    LogStore store = new LogStore(context);
+    ReplicatedLog log = new ReplicatedLog(context);
+    LogStore store = log.getStore();
     if (!store.isTrusted()) {
       throw new StorageFormatException("the log is damaged, or its replica had not caught up");
     }
-    SortedMap<Integer, BlobId> blobsByIndex = new TreeMap<>();
+    List<BlobId> blobs = new ArrayList<>();
     for (LogEntry entry : store.getEntries()) {
       BlobId blob = Operation.fromEntry(entry).blob;
       if (blob != null) {
-        blobsByIndex.put((int) entry.getIndex(), blob);
+        blobs.add(blob);
       }
     }
     int entryCount = store.getEntries().size();
@@ -65,14 +64,14 @@ public record StoredLog(
     boolean complete = config.replicaCount() == 1 || store.wasSealed();
     return new StoredLog(
         config,
-        new ReplicatedLog(context),
+        log,
         entryCount,
         store.getCommitIndex(),
         store.getLastPosition().term(),
         store.getState().getRunningId(),
         complete,
         DirectoryMarkers.isOutdated(disk),
-        blobsByIndex);
+        blobs);
   }
 
   /** Returns the match that peers could copy to this replica, or 0 if its logs show none. */

@@ -1,5 +1,13 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.backup.Backups;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
@@ -26,6 +34,49 @@ class LogLimitTest {
       cluster.feed.fetchSegment(cluster.acknowledged.get(0).segment());
       cluster.executeCommand(0, new Command.SetStreamTitle("live", "Main")).requireOk();
       assertThat(cluster.edge.fetchedHashes).hasSize(1);
+    }
+  }
+
+  /** The heap holds this log's index once, but not twice. */
+  @Test
+  void shouldBackUpAndRestoreWithTheHeapOfOneLog(@TempDir Path directory) throws Exception {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    try (VirtualCluster cluster = new VirtualCluster(1, 1)) {
+      cluster.advanceMs(3000);
+      cluster.crashNode(0);
+      appendEmptyEntries(cluster, 500_000);
+      Disk disk = cluster.nodes.get(0).disk;
+      for (String name : disk.listFiles()) {
+        Files.write(data.resolve(name), disk.readBytes(name, 0, (int) disk.getSize(name)));
+      }
+    }
+
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-Xmx80m",
+                "-Xmn8m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                BackupProcess.class.getName(),
+                data.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    assertThat(directory.resolve("restored/log")).hasSameBinaryContentAs(data.resolve("log"));
+  }
+
+  static final class BackupProcess {
+    private BackupProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Path data = Path.of(arguments[0]);
+      Backups backups = new Backups(VirtualCluster.SIGNING_KEY);
+      backups.createBackup(List.of(data), data.resolveSibling("backup"));
+      backups.restoreBackup(data.resolveSibling("backup"), data.resolveSibling("restored"));
     }
   }
 
