@@ -1,6 +1,5 @@
 package org.gareplay.cli;
 
-import org.gareplay.server.backup.Backups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.backup.Backups;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.Role;
 import org.junit.jupiter.api.AfterEach;

@@ -131,7 +131,8 @@ final class ClipRoutes {
   /** Returns the constant that a query parameter names, or null for {@code all}. */
   private static <T extends Enum<T>> @Nullable T readConstant(
       Context context, String parameter, Class<T> type, String defaultText) {
-    String text = Objects.requireNonNullElse(Requests.readQueryText(context, parameter), defaultText);
+    String text =
+        Objects.requireNonNullElse(Requests.readQueryText(context, parameter), defaultText);
     List<String> names =
         Stream.of(type.getEnumConstants()).map(ClipRoutes::formatConstant).toList();
     if (!text.equals("all") && !names.contains(text)) {

@@ -117,7 +117,8 @@ final class PreviewRoutes {
   private void sendPreview(Context context) throws IOException, InterruptedException {
     Clip clip = ClipRoutes.getVisibleClip(replica, context, context.pathParam("name"));
     if (clip.kind() != Clip.Kind.FAN_FEED) {
-      sendContent(context, clip.content(), "true".equals(Requests.readQueryText(context, "trim_end")));
+      sendContent(
+          context, clip.content(), "true".equals(Requests.readQueryText(context, "trim_end")));
       return;
     }
     FanFeed.RecentVideo video = feeds.getRecentVideo(clip);

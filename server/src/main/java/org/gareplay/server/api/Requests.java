@@ -1,7 +1,5 @@
 package org.gareplay.server.api;
 
-import org.eclipse.jetty.util.UrlEncoded;
-import org.eclipse.jetty.util.Fields;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -10,6 +8,8 @@ import io.javalin.http.Context;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.Objects;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.Json;

@@ -200,8 +200,7 @@ public final class Backups {
   /** Returns {@code expected}, marked as partial if a file is missing and that is allowed. */
   private Summary verifyContent(Path directory, Summary expected) throws IOException {
     StoredMatch match = openMatch(directory, expected);
-    boolean complete =
-        !locateSegmentFiles(match, List.of(directory)).contains(null);
+    boolean complete = !locateSegmentFiles(match, List.of(directory)).contains(null);
     long recordingBytes = RecordingBackup.countBytes(directory);
     if (recordingBytes != expected.recordingBytes() && !partialAllowed) {
       throw new StorageFormatException(
@@ -287,8 +286,8 @@ public final class Backups {
   }
 
   /**
-   * Returns the source of an intact copy of each blob of {@code match}, or null if it has none. That
-   * throws unless a partial match is allowed.
+   * Returns the source of an intact copy of each blob of {@code match}, or null if it has none.
+   * That throws unless a partial match is allowed.
    */
   private List<@Nullable Source> locateSegmentFiles(StoredMatch match, List<Path> directories) {
     List<BlobId> blobs = match.listBlobs();
@@ -301,7 +300,8 @@ public final class Backups {
         BlobId blob = blobs.get(index);
         String name = sources.get(index) == null ? finder.apply(blob) : null;
         if (name != null) {
-          sources.set(index, name.equals(blob.getFileName()) ? shared : new Source(directory, name));
+          sources.set(
+              index, name.equals(blob.getFileName()) ? shared : new Source(directory, name));
         }
       }
     }

@@ -66,7 +66,8 @@ public final class StatusClient {
                       .timeout(TIMEOUT)
                       .header("Authorization", "Bearer " + monitorToken)
                       .build();
-              return window.startRequest(() -> sendRequest(request))
+              return window
+                  .startRequest(() -> sendRequest(request))
                   .thenApply(
                       response ->
                           new DeploymentStatus.Node<>(

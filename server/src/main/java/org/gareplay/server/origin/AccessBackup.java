@@ -109,7 +109,10 @@ final class AccessBackup {
     }
   }
 
-  /** Requires a replica that has caught up and has applied any restore, because an intact file passes for a complete one. */
+  /**
+   * Requires a replica that has caught up and has applied any restore, because an intact file
+   * passes for a complete one.
+   */
   void writeDueFrame(SyncQueue syncQueue) {
     confirmProvisionalIds();
     if (!writeDue && !rewriteDue) {

@@ -1,10 +1,10 @@
 package org.gareplay.server.origin;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param seasonPhoneIds the season tickets that were revoked by their tokens
  * @param resetPhoneIds those whose revocations were dropped, which a restored log must not repeat
  */
-public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds, Set<Integer> resetPhoneIds) {
+public record CarriedAccess(
+    boolean keyRetired, Set<Integer> seasonPhoneIds, Set<Integer> resetPhoneIds) {
   public static final String FILE_NAME = "carried-access";
 
   private static final int FORMAT_VERSION = 1;
@@ -71,7 +72,8 @@ public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds, Set
     AccessBackup backup = new AccessBackup(disk, earlier.resetPhoneIds);
     backup.addRestrictions(earlier);
     backup.addRestrictions(new CarriedAccess(StoredLog.isDamaged(disk), Set.of()));
-    AtomicLong pendingRestoreId = new AtomicLong(earlier.resetPhoneIds.isEmpty() ? 0 : StoredLog.readRestoreId(disk));
+    AtomicLong pendingRestoreId =
+        new AtomicLong(earlier.resetPhoneIds.isEmpty() ? 0 : StoredLog.readRestoreId(disk));
     StoredLog.visitPayloads(
         disk,
         payload -> {

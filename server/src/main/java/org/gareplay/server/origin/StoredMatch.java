@@ -1,11 +1,11 @@
 package org.gareplay.server.origin;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicaConfig;
@@ -65,7 +65,10 @@ public final class StoredMatch {
             .map(Clip::name)
             .collect(Collectors.toCollection(TreeSet::new));
     blobs =
-        stored.blobs().stream().filter(blob -> !disk.isDeleted(blob.getFileName())).distinct().toList();
+        stored.blobs().stream()
+            .filter(blob -> !disk.isDeleted(blob.getFileName()))
+            .distinct()
+            .toList();
   }
 
   public ReplicaConfig getConfig() {

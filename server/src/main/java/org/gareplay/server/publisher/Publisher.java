@@ -1,6 +1,5 @@
 package org.gareplay.server.publisher;
 
-import org.gareplay.server.origin.PublisherIds;
 import java.util.SplittableRandom;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
@@ -11,6 +10,7 @@ import org.gareplay.server.feed.ReceiptFile;
 import org.gareplay.server.origin.MatchClock;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.origin.OriginMessage;
+import org.gareplay.server.origin.PublisherIds;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.SyncQueue;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package org.gareplay.server.replication;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import io.microraft.model.log.LogEntry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -89,7 +89,10 @@ public record StoredLog(
     }
   }
 
-  /** Visits the payload of each readable entry, also of damaged logs and uncommitted entries, oldest first. */
+  /**
+   * Visits the payload of each readable entry, also of damaged logs and uncommitted entries, oldest
+   * first.
+   */
   public static void visitPayloads(ReadOnlyDisk disk, Consumer<byte[]> visitor) {
     List<String> names = new ArrayList<>(DamagedLog.listLogFiles(disk));
     Collections.reverse(names);

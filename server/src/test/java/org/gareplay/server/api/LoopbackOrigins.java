@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -142,7 +142,8 @@ final class LoopbackOrigins implements AutoCloseable {
     return sendRequest(id, token, route, body, Map.of());
   }
 
-  HttpResponse<byte[]> sendRequest(int id, String token, String route, byte[] body, Map<String, String> headers)
+  HttpResponse<byte[]> sendRequest(
+      int id, String token, String route, byte[] body, Map<String, String> headers)
       throws IOException, InterruptedException {
     String[] parts = route.split(" ", 2);
     URI uri =

@@ -1,9 +1,9 @@
 package org.gareplay.server.dashboard;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
@@ -41,7 +42,9 @@ class StatusClientTest {
   void shouldNotCountOtherServersRequestsTowardsATimeout() throws Exception {
     DeploymentStatus status = fetchStatus(Duration.ofMillis(40));
 
-    assertThat(status.edges()).hasSize(EDGE_COUNT).allMatch(edge -> "HTTP 418: ".equals(edge.error()));
+    assertThat(status.edges())
+        .hasSize(EDGE_COUNT)
+        .allMatch(edge -> "HTTP 418: ".equals(edge.error()));
   }
 
   @Test
@@ -55,7 +58,8 @@ class StatusClientTest {
   private DeploymentStatus fetchStatus(Duration requestCost) throws Exception {
     List<VenueFile.Node> nodes = new ArrayList<>();
     for (int index = 0; index <= EDGE_COUNT; index++) {
-      HttpServer server = HttpServer.create(new InetSocketAddress(Address.LOOPBACK_HOST, 0), 0);
+      HttpServer server =
+          HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       servers.add(server);
       server.setExecutor(sharedThread);
       server.createContext(
@@ -76,7 +80,9 @@ class StatusClientTest {
             new VenueFile.Tower(1, 100, 25),
             nodes.subList(0, 1),
             nodes.subList(1, nodes.size()),
-            IntStream.range(0, EDGE_COUNT).mapToObj(id -> new VenueFile.Block(30 * id, 0, id)).toList());
+            IntStream.range(0, EDGE_COUNT)
+                .mapToObj(id -> new VenueFile.Block(30 * id, 0, id))
+                .toList());
     return new StatusClient(venue, new KeyDirectory(directory)).fetchStatus();
   }
 }

@@ -1,21 +1,21 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.server.storage.Disk;
-import org.gareplay.server.backup.Backups;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.backup.Backups;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LogLimitTest {
   @Test

@@ -1,6 +1,5 @@
 package org.gareplay.server.origin;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
@@ -14,6 +13,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Video that reaches the origin long after its capture. */
