@@ -35,7 +35,7 @@ final class AudioAligner {
 
   private static final long MAX_THREAD_LAG_US = 1_000_000;
 
-  /** A longer interval between two arrivals means that a packet holds several frames. */
+  /** A longer interval between two arrivals means that a packet holds several short frames. */
   private static final long MAX_SINGLE_FRAME_INTERVAL_US = 70_000;
 
   private static final byte[] SILENCE = new byte[MAX_BLOCK_BYTES];
@@ -55,9 +55,11 @@ final class AudioAligner {
   private long minAggregatedLagUs;
 
   private final Deque<Block> pending = new ArrayDeque<>();
+  private int maxPendingCount = MAX_PENDING_COUNT;
   private long nextTimestampUs;
   private long latestArrivalUs;
   private long longestIntervalUs;
+  private long frameUs;
   private long extraTimeoutUs;
   private long writtenBytes;
   private boolean started;
@@ -108,7 +110,7 @@ final class AudioAligner {
       int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
       pending.add(new Block(nextTimestampUs, videoEndUs, Arrays.copyOfRange(samples, start, end)));
       nextTimestampUs += convertToUs(end - start);
-      if (pending.size() > MAX_PENDING_COUNT) {
+      if (pending.size() > maxPendingCount) {
         pending.remove();
       }
     }
@@ -116,12 +118,28 @@ final class AudioAligner {
       longestIntervalUs = Math.max(longestIntervalUs, videoEndUs - latestArrivalUs);
     }
     latestArrivalUs = videoEndUs;
+    frameUs = convertToUs(samples.length);
     started = true;
   }
 
   /** Returns whether audio waits for the video to advance. */
   boolean hasPendingAudio() {
     return !pending.isEmpty();
+  }
+
+  /** A full queue discards its oldest audio. */
+  boolean isHalfFull() {
+    return pending.size() > maxPendingCount / 2;
+  }
+
+  /** Doubles the audio that can wait for a picture, up to half of the heap. */
+  void growQueue() throws IOException {
+    if ((long) maxPendingCount * MAX_BLOCK_BYTES > Runtime.getRuntime().maxMemory() / 2) {
+      throw new IOException(
+          "%d s of sound without a picture exceed the heap; convert the recording to a constant frame rate"
+              .formatted(getPendingDurationUs(Long.MIN_VALUE, Long.MAX_VALUE) / 1_000_000));
+    }
+    maxPendingCount *= 2;
   }
 
   boolean hasStarted() {
@@ -168,7 +186,9 @@ final class AudioAligner {
     if (fragments != null) {
       lagUs = pending.isEmpty() ? fragments.getSoundDelayUs() + extraTimeoutUs : lagUs;
     } else if (live && endUs - getWaitStartUs() > getSilenceTimeoutUs() + extraTimeoutUs) {
-      long packetUs = longestIntervalUs > MAX_SINGLE_FRAME_INTERVAL_US ? minAggregatedLagUs : 0;
+      boolean aggregated =
+          longestIntervalUs > Math.max(MAX_SINGLE_FRAME_INTERVAL_US, frameUs * 3 / 2);
+      long packetUs = aggregated ? minAggregatedLagUs : 0;
       lagUs = Math.max(Math.max(minSilenceLagUs, packetUs), getIntervalTimeoutUs()) - LOOKAHEAD_US;
     }
     writeSilence(endUs - Math.min(lagUs, Synchroniser.MAX_AUDIO_LAG_US), output);

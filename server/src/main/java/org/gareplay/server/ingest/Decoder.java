@@ -79,6 +79,7 @@ final class Decoder implements AutoCloseable {
   private volatile boolean ended;
   private volatile boolean exhausted;
   private volatile boolean premature;
+  private volatile boolean truncated;
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
@@ -147,6 +148,11 @@ final class Decoder implements AutoCloseable {
 
   boolean hasEndedPrematurely() {
     return premature;
+  }
+
+  /** Returns whether a recording provably lacks its end. */
+  boolean isTruncated() {
+    return truncated || (premature && (source.sizeKnown() || source.isSegmented()));
   }
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
@@ -291,8 +297,9 @@ final class Decoder implements AutoCloseable {
       reportWrongPassphrase();
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
       throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
-    } else if (event instanceof DecoderLog.PrematureEnd) {
+    } else if (event instanceof DecoderLog.PrematureEnd end) {
       premature = true;
+      truncated = truncated || end.truncated();
     } else if (event instanceof DecoderLog.SkippedSegment && input.trusted()) {
       LOGGER.atWarn().addKeyValue("input", input.name()).log("cannot fetch a segment");
     } else if (event instanceof DecoderLog.UnmappedAudio) {

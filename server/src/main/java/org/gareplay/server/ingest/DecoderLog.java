@@ -60,13 +60,11 @@ final class DecoderLog {
           FfmpegProcess.LOG_CONTEXT
               + "\\[verbose] Stream map '.{0,20}' matches no streams; ignoring");
 
-  /** ffmpeg 9 also reports an error during demuxing at the end of whole MP4 without a size. */
   private static final Pattern PREMATURE_END =
       Pattern.compile(
-          "(?!\\[in#0/mov.*Error during demuxing)"
-              + FfmpegProcess.LOG_CONTEXT
-              + "\\[error] (File ended prematurely|Error during demuxing"
-              + "|.*: (partial file|Input/output error|Connection reset by peer)$)");
+          FfmpegProcess.LOG_CONTEXT
+              + "\\[error] (?:(?<truncation>File ended prematurely|.*: partial file$)"
+              + "|Error during demuxing|.*: (?:Input/output error|Connection reset by peer)$)");
 
   private static final Pattern SKIPPED_SEGMENT =
       Pattern.compile(
@@ -91,8 +89,11 @@ final class DecoderLog {
   /** The selected audio track is absent or left out, so ffmpeg has selected another one. */
   record UnmappedAudio() implements Event {}
 
-  /** The demuxer could not read the input to its end. */
-  record PrematureEnd() implements Event {}
+  /**
+   * The demuxer could not read on. Unless it has found its file {@code truncated}, that also
+   * happens at the end of a whole recording without a size.
+   */
+  record PrematureEnd(boolean truncated) implements Event {}
 
   /** HLS goes on without a segment. */
   record SkippedSegment() implements Event {}
@@ -177,8 +178,9 @@ final class DecoderLog {
             || source.audioIndexes().contains(Integer.parseInt(unusable.group("index"))))) {
       listener.accept(new UnusableAudio());
     }
-    if (PREMATURE_END.matcher(line).lookingAt()) {
-      listener.accept(new PrematureEnd());
+    Matcher end = PREMATURE_END.matcher(line);
+    if (end.lookingAt()) {
+      listener.accept(new PrematureEnd(end.group("truncation") != null));
     } else if (SKIPPED_SEGMENT.matcher(line).lookingAt()) {
       listener.accept(new SkippedSegment());
     }

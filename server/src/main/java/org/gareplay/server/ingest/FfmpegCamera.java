@@ -238,7 +238,7 @@ public final class FfmpegCamera implements Camera {
 
   /** Fails instead of reconnecting, which would repeat the recording from its start. */
   private void checkDownload(Decoder decoder) throws IOException {
-    if (input.live() && decoder.hasEndedPrematurely() && !closed) {
+    if (input.live() && decoder.isTruncated() && !closed) {
       String problem = "the recording at " + input.name() + " ended prematurely";
       if (repetition == Repetition.NEVER) {
         throw new IOException(problem);

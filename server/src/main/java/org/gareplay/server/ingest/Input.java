@@ -53,24 +53,16 @@ record Input(
 
   /** Names a file so that ffmpeg cannot read it as an option or a URL. */
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
-    String url = "file:" + file.toAbsolutePath();
-    return new Input(
-        name,
-        trusted,
-        options,
-        List.of(),
-        url,
-        FIRST_VIDEO,
-        ANY_AUDIO,
-        0,
-        AudioChannels.FIRST_PAIR,
-        false,
-        null,
-        false);
+    return ofUrl(name, trusted, options, "file:" + file.toAbsolutePath(), /* live= */ false);
   }
 
   /** Returns a live input that may pause for any time, and that is not opened again. */
   static Input ofStream(String name, boolean trusted, List<String> options, String url) {
+    return ofUrl(name, trusted, options, url, /* live= */ true);
+  }
+
+  private static Input ofUrl(
+      String name, boolean trusted, List<String> options, String url, boolean live) {
     return new Input(
         name,
         trusted,
@@ -81,7 +73,7 @@ record Input(
         ANY_AUDIO,
         0,
         AudioChannels.FIRST_PAIR,
-        true,
+        live,
         null,
         false);
   }

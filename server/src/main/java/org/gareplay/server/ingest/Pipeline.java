@@ -45,6 +45,10 @@ final class Pipeline implements AutoCloseable {
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private @Nullable OverloadGuard overloadGuard;
   private @Nullable Boolean untimed;
+
+  /** Null until ffprobe has been asked. */
+  private @Nullable Boolean sizeKnown;
+
   private long untimedPictureCount;
   private long latestPictureUs = Long.MIN_VALUE;
   private final AtomicLong picturelessUs = new AtomicLong();
@@ -76,6 +80,9 @@ final class Pipeline implements AutoCloseable {
     startFilter = start == null ? null : new StartFilter(start);
     this.format = format;
     synchroniser = new Synchroniser(input.live());
+    if (input.trusted()) {
+      synchroniser.expectRecording(this::isRecording);
+    }
     rewindFilter = new RewindFilter(input.name());
     decoder = new Decoder(input, format);
     Thread thread = new Thread(this::runPipeline, "pipeline");
@@ -222,13 +229,37 @@ final class Pipeline implements AutoCloseable {
   private boolean isUntimed() {
     if (untimed == null) {
       SourceDescription source = decoder.getSource();
-      boolean mayBeRecording = input.url().startsWith("http") && !source.format().equals("mpjpeg");
       untimed =
           input.stallTimeout() != null
               && source.isUntimed()
-              && !(mayBeRecording && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT));
+              && (source.format().equals("mpjpeg") || !hasSize());
     }
     return untimed;
+  }
+
+  /**
+   * Without a duration, only another request tells a recording from a live source. That is not made
+   * for a short offset between the tracks, nor after a failure.
+   */
+  private boolean isRecording(long stillUs) {
+    SourceDescription source = decoder.getSource();
+    if (!input.live() || source.durationUs() > 0 || source.isSegmented()) {
+      return !input.live() || decoder.isFinite();
+    }
+    boolean probed =
+        decoder.hasEnded()
+            ? decoder.isExhausted() && !decoder.hasEndedPrematurely()
+            : stillUs > Synchroniser.MAX_GAP_US;
+    return probed && !closed && input.stallTimeout() != null && hasSize();
+  }
+
+  private boolean hasSize() {
+    if (sizeKnown == null) {
+      sizeKnown =
+          input.url().startsWith("http")
+              && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT);
+    }
+    return sizeKnown;
   }
 
   private void handleWait(long waitedUs) {
@@ -254,7 +285,7 @@ final class Pipeline implements AutoCloseable {
 
   private boolean isOverloaded(long sourceTimeUs) {
     Duration maxLag = decoder.getStallTimeout();
-    if (maxLag == null || decoder.isFinite()) {
+    if (maxLag == null || decoder.isFinite() || Boolean.TRUE.equals(sizeKnown)) {
       return false;
     }
     if (overloadGuard == null) {

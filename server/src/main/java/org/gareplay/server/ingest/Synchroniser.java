@@ -3,6 +3,7 @@ package org.gareplay.server.ingest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,12 @@ final class Synchroniser {
     void writePicture(byte[] picture) throws IOException;
   }
 
-  private record Output(VideoTimeline timeline, PictureSink pictures, OutputStream audio) {}
+  private record Output(
+      VideoTimeline timeline, int framesPerSecond, PictureSink pictures, OutputStream audio) {
+    StillWriter startStill(byte[] picture, int repeatCount) {
+      return new StillWriter(audio, pictures, framesPerSecond, picture, repeatCount);
+    }
+  }
 
   private final boolean live;
   private final AudioAligner audio;
@@ -59,6 +65,7 @@ final class Synchroniser {
   private @Nullable FragmentTracker fragments;
   private boolean skipping;
   private long maxStillUs;
+  private LongPredicate recorded = stillUs -> false;
 
   Synchroniser(boolean live) {
     this.live = live;
@@ -68,7 +75,15 @@ final class Synchroniser {
             : new AudioAligner(live, RECORDED_AUDIO_TIMEOUT_US, RECORDED_AUDIO_TIMEOUT_US);
   }
 
-  /** Declares a container that has one timeline. Has no effect on a live source. */
+  /**
+   * Declares an operator's source, which may be a recording with still periods of any length. {@code
+   * test} decides that for each possible one, given its duration in microseconds.
+   */
+  void expectRecording(LongPredicate test) {
+    recorded = test;
+  }
+
+  /** Declares a container that has one timeline. Affects only a recording. */
   void expectContinuousTimestamps() {
     maxStillUs = MAX_STILL_US;
   }
@@ -95,7 +110,7 @@ final class Synchroniser {
 
   /** Must precede the first picture; audio may come earlier. */
   void startOutput(int framesPerSecond, PictureSink pictures, OutputStream audioOutput) {
-    output = new Output(new VideoTimeline(framesPerSecond), pictures, audioOutput);
+    output = new Output(new VideoTimeline(framesPerSecond), framesPerSecond, pictures, audioOutput);
   }
 
   /** Makes the output start at {@code timestampUs}. Must directly follow {@link #startOutput}. */
@@ -122,27 +137,33 @@ final class Synchroniser {
       audio.writeAudio(started.timeline(), started.audio());
       started.audio().flush();
     }
+    if (audio.isHalfFull() && recorded.test(Long.MAX_VALUE)) {
+      audio.growQueue();
+    }
   }
 
   void addPicture(long timestampUs, byte[] picture) throws IOException {
     Output started = Objects.requireNonNull(output);
     VideoTimeline timeline = started.timeline();
-    long audioStartUs = audio.getPendingStartUs(timestampUs);
-    if (previousPicture == null && !live && timestampUs - audioStartUs > MIN_AUDIO_LEAD_US) {
-      timeline.startSpan(audioStartUs);
+    long leadUs = timestampUs - audio.getPendingStartUs(timestampUs);
+    if (previousPicture == null && leadUs > MIN_AUDIO_LEAD_US && isRecorded(leadUs)) {
+      timeline.startSpan(timestampUs - leadUs);
     }
-    long maxGapUs = skipping ? 0 : getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs);
+    long maxGapUs =
+        skipping || !timeline.hasStarted()
+            ? 0
+            : getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs);
     skipping = false;
     VideoTimeline.Placement placement = timeline.addPicture(timestampUs, maxGapUs);
     if (fragments != null) {
       fragments.addPicture(timeline.getEndUs());
     }
+    StillWriter still =
+        started.startStill(
+            previousPicture == null ? picture : previousPicture, placement.repeatCount());
     // Audio comes first, because the consumer takes no further pictures while it waits for audio.
-    audio.writeAudio(timeline, started.audio());
-    started.audio().flush();
-    for (int count = 0; count < placement.repeatCount(); count++) {
-      started.pictures().writePicture(previousPicture == null ? picture : previousPicture);
-    }
+    audio.writeAudio(timeline, still);
+    still.finishStill();
     if (placement.included()) {
       started.pictures().writePicture(picture);
     }
@@ -172,17 +193,19 @@ final class Synchroniser {
                 + audio.getPendingDurationUs(lastPictureUs, Long.MAX_VALUE));
     long declaredUs = declaredEndUs - lastPictureUs;
     long stillUs = Math.max(soundUs, declaredUs <= maxStillUs ? declaredUs : 0);
-    int repeatCount =
-        output.timeline().finishPictures(!live && stillUs > 2 * MIN_AUDIO_LEAD_US ? stillUs : 0);
-    audio.finishAudio(output.timeline(), output.audio());
-    output.audio().flush();
-    for (int count = 0; count < repeatCount; count++) {
-      output.pictures().writePicture(previousPicture);
-    }
+    boolean kept = stillUs > 2 * MIN_AUDIO_LEAD_US && isRecorded(stillUs);
+    StillWriter still =
+        output.startStill(previousPicture, output.timeline().finishPictures(kept ? stillUs : 0));
+    audio.finishAudio(output.timeline(), still);
+    still.finishStill();
+  }
+
+  private boolean isRecorded(long stillUs) {
+    return !live || recorded.test(stillUs);
   }
 
   private long getMaxGapUs(long fromUs, long toUs) {
-    if (live) {
+    if (toUs <= fromUs + MAX_GAP_US || !isRecorded(toUs - fromUs)) {
       return MAX_GAP_US;
     }
     return Math.max(

@@ -79,6 +79,10 @@ final class VideoTimeline {
     return repeatCount;
   }
 
+  boolean hasStarted() {
+    return !spans.isEmpty();
+  }
+
   long getLatestTimestampUs() {
     return latestTimestampUs;
   }

@@ -22,7 +22,6 @@ class SynchroniserTest {
   private static final long SECOND_US = 1_000_000;
   private static final int FRAME_COUNT = 900;
   private static final int SAMPLE_RATE = 48_000;
-  private static final int SAMPLES_PER_BLOCK = 1024;
 
   private final List<Integer> pictureIndices = new ArrayList<>();
 
@@ -37,6 +36,7 @@ class SynchroniserTest {
   private long firstFragmentUs;
   private boolean separateFragments;
   private int trackCount = 2;
+  private int samplesPerBlock = 1024;
   private boolean batched;
   private boolean rtp;
   private LongPredicate audioWithheld = timeUs -> false;
@@ -169,6 +169,13 @@ class SynchroniserTest {
     checkDelayOfAbsentRtpAudio();
   }
 
+  /** One AAC frame at 8 kHz, or a common packet of G.711, lasts 128 ms. */
+  @Test
+  void absentRtpAudioOfLongSingleFramesDelaysVideoByAtMostHalfASecond() throws IOException {
+    samplesPerBlock = 6 * 1024;
+    checkDelayOfAbsentRtpAudio();
+  }
+
   @Test
   @ExpectedToFail("Absent sound cannot be told from a packet that is still being filled")
   void absentRtpAudioOfAggregatedFramesDelaysVideoByAtMostHalfASecond() throws IOException {
@@ -261,7 +268,7 @@ class SynchroniserTest {
         if (audioPresent.test(blockUs)) {
           synchroniser.addAudio(audioClock.applyAsLong(blockUs), createBlock(blockUs));
         }
-        sampleCount += SAMPLES_PER_BLOCK;
+        sampleCount += samplesPerBlock;
       }
       if (fragmentStart) {
         IntStream.range(1, trackCount).forEach(track -> fragments.addHeader());
@@ -282,8 +289,8 @@ class SynchroniserTest {
     audioOutput = ByteBuffer.wrap(audio.toByteArray());
   }
 
-  private static byte[] createBlock(long captureUs) {
-    ByteBuffer block = ByteBuffer.allocate(SAMPLES_PER_BLOCK * Decoder.BYTES_PER_SAMPLE);
+  private byte[] createBlock(long captureUs) {
+    ByteBuffer block = ByteBuffer.allocate(samplesPerBlock * Decoder.BYTES_PER_SAMPLE);
     for (int index = 0; block.hasRemaining(); index++) {
       block.putInt((int) (captureUs / 1000) + index / 48);
     }
