@@ -59,6 +59,11 @@ public record CameraInput(
         location, ffmpegFormat, loop, false, null, AudioChannels.FIRST_PAIR, DEFAULT_STALL_TIMEOUT);
   }
 
+  /** Returns how long ffmpeg awaits HTTP data. It is set before any fragment's length is known. */
+  static Duration getHttpTimeout(Duration stallTimeout) {
+    return stallTimeout.plusNanos(1000 * FragmentTracker.MAX_FRAGMENT_US);
+  }
+
   /** Returns the URL of the {@link RtmpListener} that feeds ffmpeg's standard input, if any. */
   @Nullable InputUrl findRtmpListenerUrl() {
     InputUrl url = InputUrl.parseUrl(location);
@@ -149,6 +154,7 @@ public record CameraInput(
         && !PICTURE.matcher(location).matches()) {
       // Resumes an interrupted download at its offset, if the server accepts ranges.
       options.addAll(List.of("-reconnect", "1", "-reconnect_delay_max", "1"));
+      options.addAll(List.of("-rw_timeout", Long.toString(getHttpTimeout(stallTimeout).toMillis() * 1000)));
     } else if (DATAGRAM_SCHEMES.contains(scheme)) {
       options.addAll(List.of("-localaddr", url.getHost().replaceAll("[\\[\\]]", "")));
     }

@@ -26,6 +26,7 @@ final class Decoder implements AutoCloseable {
   static final int BYTES_PER_SAMPLE = 4;
 
   static final String UNUSABLE_AUDIO = " has audio that ffmpeg cannot decode";
+  static final String UNTYPED_AUDIO = " declares a track whose codec takes a longer probe";
   static final String SEVERAL_VARIANTS = " has several variants";
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
@@ -80,6 +81,7 @@ final class Decoder implements AutoCloseable {
   private volatile boolean exhausted;
   private volatile boolean premature;
   private volatile boolean truncated;
+  private volatile List<String> latmIds = List.of();
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
@@ -187,6 +189,18 @@ final class Decoder implements AutoCloseable {
             && (ended ? Math.abs(excessUs) : excessUs) <= MAX_DURATION_ERROR_US);
   }
 
+  /** Returns whether a new connection would certainly repeat the frames so far. */
+  boolean isDownload() {
+    return isFinite()
+        && (source.isSegmented()
+            || (source.sizeKnown() && decodedUs - source.durationUs() <= MAX_DURATION_ERROR_US));
+  }
+
+  /** Returns the MPEG-TS PIDs that are declared as AAC in LATM, once the input is open. */
+  List<String> getLatmIds() {
+    return latmIds;
+  }
+
   /**
    * Returns the next frame of either track, or null at the end of the input.
    *
@@ -233,6 +247,10 @@ final class Decoder implements AutoCloseable {
     Duration configured = input.stallTimeout();
     if (!pictureDecoded || configured == null || stallTimeout == null) {
       return initialTimeout;
+    }
+    if (isDownload()) {
+      // ffmpeg resumes the download after its own timeout.
+      return CameraInput.getHttpTimeout(configured).plus(FIRST_PICTURE_TIMEOUT);
     }
     Duration extended = configured.plusNanos(isFinite() ? 0 : 1000 * maxPauseUs);
     return extended.compareTo(stallTimeout) > 0 ? extended : stallTimeout;
@@ -282,7 +300,15 @@ final class Decoder implements AutoCloseable {
       if (input.videoStream() == null && source.isSegmented() && source.videoCount() > 1) {
         throw new InvalidVideoException(input.name() + SEVERAL_VARIANTS);
       }
-      if (input.selectsAudioTrack() && !input.findsAudio(source)) {
+      latmIds = log.listLatmIds();
+      boolean untyped =
+          stallTimeout != null
+              && input.audioStream() != null
+              && log.mayHideAudioTrack(Math.max(1, input.audioTrack()));
+      if (untyped && input.hasShortProbe()) {
+        throw new InvalidVideoException(input.name() + UNTYPED_AUDIO);
+      }
+      if ((untyped || input.selectsAudioTrack()) && !input.findsAudio(source)) {
         reportMissingAudio("track");
       }
       audioHash.set(log.getAudioHash());

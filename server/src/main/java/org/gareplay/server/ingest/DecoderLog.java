@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -43,6 +45,13 @@ final class DecoderLog {
               + "|\\[[av]ist#0:(\\d{1,4})[^\\]]{0,80}] "
               + FfmpegProcess.LOG_CONTEXT
               + "\\[error] (?:Error submitting packet to decoder|Decoding error)");
+
+  /** ffmpeg takes the codec of MPEG-TS types 0x11 (LATM) and 0x06 (private) from their packets. */
+  private static final Pattern PROBED_TRACK =
+      Pattern.compile(
+          "\\[info] +Stream #0:\\d{1,4}(?:\\[(?<id>0x\\p{XDigit}{1,4})])?[^:]{0,40}?"
+              + "(?:(?<untyped>: Unknown: none|, 0, 1/90000: Data: bin_data)|: Audio: )"
+              + ".{0,80}? / 0x00(?<type>11|06)\\)");
 
   private static final String PROGRAM_CHANGE = "detected PMT change (";
 
@@ -130,6 +139,12 @@ final class DecoderLog {
   private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
   private boolean subtitled;
+  private final List<String> latmIds = new ArrayList<>();
+
+  /** The number of audio tracks before the first LATM track without a codec. */
+  private int untypedLatmIndex = Integer.MAX_VALUE;
+
+  private boolean untypedPrivateTrack;
   private int audioHash;
   private int wrongNonceCount;
   private double framesPerSecond;
@@ -151,6 +166,17 @@ final class DecoderLog {
   /** Valid once {@link Opened} has been reported. */
   boolean hasSubtitles() {
     return subtitled;
+  }
+
+  /** Valid once {@link Opened} has been reported. */
+  List<String> listLatmIds() {
+    return List.copyOf(latmIds);
+  }
+
+  /** Returns whether audio track {@code number}, from 1, may be one that the probe has not typed. */
+  boolean mayHideAudioTrack(int number) {
+    return untypedLatmIndex < number
+        || (untypedPrivateTrack && source.audioIndexes().size() < number);
   }
 
   /** Returns an empty audio source. As the second input, it ends the first one's description. */
@@ -217,10 +243,27 @@ final class DecoderLog {
       listener.accept(new Opened(source));
     } else {
       source = source.withLine(line);
+      parseProbedTrack(line);
       subtitled = subtitled || line.contains(": Subtitle: ");
       if (line.contains(": Audio: ")) {
         audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9}(,| kb/s)", "").hashCode();
       }
+    }
+  }
+
+  private void parseProbedTrack(String line) {
+    Matcher track = PROBED_TRACK.matcher(line);
+    if (!track.lookingAt()) {
+      return;
+    }
+    boolean latm = track.group("type").equals("11");
+    if (latm && track.group("id") != null) {
+      latmIds.add(track.group("id"));
+    }
+    if (track.group("untyped") != null && latm) {
+      untypedLatmIndex = Math.min(untypedLatmIndex, source.audioIndexes().size());
+    } else if (track.group("untyped") != null) {
+      untypedPrivateTrack = true;
     }
   }
 

@@ -54,7 +54,7 @@ public final class FfmpegCamera implements Camera {
   private final Repetition repetition;
   private final VideoFormat format;
   private final @Nullable RtmpListener listener;
-  private final RepeatFilter repeatFilter = new RepeatFilter();
+  private RepeatFilter repeatFilter = new RepeatFilter();
   private volatile Pipeline pipeline;
   private Pacer pacer = new Pacer();
   private long openedNs = System.nanoTime();
@@ -64,6 +64,12 @@ public final class FfmpegCamera implements Camera {
   private Input connection;
   private boolean audioOptional;
   private boolean lateProgramStreamTrack;
+  private boolean untypedAudio;
+
+  /** The PIDs whose codec the connection declares to ffmpeg. */
+  private List<String> latmIds = List.of();
+
+  private boolean chunkReturned;
   private int unusableAudioHash;
   private volatile boolean knownLive;
   private volatile boolean closed;
@@ -150,7 +156,9 @@ public final class FfmpegCamera implements Camera {
         Decoder decoder = pipeline.getDecoder();
         everOpened |= decoder.isOpened();
         knownLive |= decoder.isOpened() && !decoder.isFinite();
-        boolean audioChanged = isMuted() && decoder.getAudioHash() != unusableAudioHash;
+        boolean audioChanged =
+            (isMuted() && decoder.getAudioHash() != unusableAudioHash)
+                || (decoder.isOpened() && !decoder.getLatmIds().containsAll(latmIds));
         if (audioChanged) {
           decoder.close(); // The encoders still complete their segment.
         }
@@ -158,6 +166,7 @@ public final class FfmpegCamera implements Camera {
         if (chunk != null
             && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
           reportRecovery();
+          chunkReturned = true;
           return paceChunk(chunk, decoder);
         }
         if (isFinite()) {
@@ -182,6 +191,9 @@ public final class FfmpegCamera implements Camera {
             && (input.stallTimeout() == null
                 || (!everOpened && PERMANENT_ERROR.matcher(problem).find()))) {
           throw e;
+        }
+        if (repetition == Repetition.NEVER && chunkReturned && !knownLive && !closed && pipeline.getDecoder().isDownload()) {
+          throw new IOException("the recording at " + input.name() + " was interrupted: " + problem, e);
         }
       }
       if (!reopenInput(adaptInput(problem))) {
@@ -221,6 +233,10 @@ public final class FfmpegCamera implements Camera {
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
     lateProgramStreamTrack |=
         lateTrackCount > 0 && pipeline.getDecoder().getSource().isProgramStream();
+    untypedAudio |= problem.endsWith(Decoder.UNTYPED_AUDIO);
+    if (untypedAudio && pipeline.getDecoder().isOpened()) {
+      latmIds = pipeline.getDecoder().getLatmIds();
+    }
     boolean wasOptional = audioOptional;
     audioOptional = problem.endsWith(Decoder.UNUSABLE_AUDIO) && connection.audioStream() != null;
     if (audioOptional) {
@@ -233,7 +249,7 @@ public final class FfmpegCamera implements Camera {
     if (lateTrackCount > 1) {
       return input.withOptions(LONG_PROBE_OPTIONS);
     }
-    return input.withOptions(lateProgramStreamTrack ? Input.PROGRAM_STREAM_OPTIONS : List.of());
+    return input.withOptions(lateProgramStreamTrack || untypedAudio ? Input.PROGRAM_STREAM_OPTIONS : List.of());
   }
 
   /** Fails instead of reconnecting, which would repeat the recording from its start. */
@@ -288,7 +304,10 @@ public final class FfmpegCamera implements Camera {
 
   /** Returns false if the camera has been closed. */
   private boolean reopenInput(Input next) throws IOException {
-    connection = next;
+    connection = next.withLatmTracks(latmIds);
+    chunkReturned = false;
+    // A recording is opened again only to be played from its start.
+    repeatFilter = knownLive ? repeatFilter : new RepeatFilter();
     pipeline.close();
     Pacer.sleepUntil(openedNs + MIN_RETRY_INTERVAL.toNanos());
     synchronized (this) {

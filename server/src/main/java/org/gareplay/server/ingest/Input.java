@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import java.util.Collections;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,17 @@ record Input(
   Input withAudioTrack(int number, AudioChannels channels) {
     return withAudio("0:a:" + (number - 1) + "?", channels, number)
         .withDecoderOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
+  }
+
+  /** Returns whether only {@link #LOW_DELAY_OPTIONS} set the probe's duration. */
+  boolean hasShortProbe() {
+    return Collections.frequency(options, "-analyzeduration") == 1;
+  }
+
+  /** Decodes these MPEG-TS PIDs as AAC in LATM, even if the probe gets none of their packets. */
+  Input withLatmTracks(List<String> ids) {
+    return withDecoderOptions(
+        ids.stream().flatMap(id -> Stream.of("-recast_media", "-c:i:" + id, "aac_latm")).toList());
   }
 
   boolean selectsAudioTrack() {

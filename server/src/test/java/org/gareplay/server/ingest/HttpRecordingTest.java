@@ -1,5 +1,12 @@
 package org.gareplay.server.ingest;
 
+import org.gareplay.media.CaptureChunk;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
+import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recording at an HTTP URL gives the same video as its file. */
-@Timeout(120)
+@Timeout(60)
 class HttpRecordingTest {
   private static final String TONE = "#####.....";
 
@@ -55,6 +62,78 @@ class HttpRecordingTest {
             .isEqualTo(2000);
       }
       assertThat(response.get()).isTrue();
+    }
+  }
+
+  /** The pause is the cause under test: it exceeds the stall timeout. */
+  @Test
+  void publishesAPausedDownloadOnce() throws Exception {
+    byte[] file = Files.readAllBytes(createRecording(4, "1", "matroska"));
+    CountDownLatch firstChunkRead = new CountDownLatch(1);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, file.length);
+            exchange.getResponseBody().write(file, 0, file.length / 2);
+            exchange.getResponseBody().flush();
+            firstChunkRead.await();
+            Thread.sleep(1500);
+            exchange.getResponseBody().write(file, file.length / 2, file.length - file.length / 2);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+    server.start();
+    CameraInput input =
+        new CameraInput("http://127.0.0.1:" + server.getAddress().getPort(), null, false, false, null, AudioChannels.FIRST_PAIR, Duration.ofMillis(500));
+    try (Camera camera = FfmpegCamera.open(input, TestVideos.SMALL_FORMAT)) {
+      Recording recording =
+          Recording.readSegments(
+              camera.getFormat(),
+              () -> {
+                CaptureChunk chunk = camera.readChunk();
+                firstChunkRead.countDown();
+                return chunk;
+              },
+              10);
+
+      assertThat(NumberedVideo.readFrameIndexes(TestVideos.saveRecording(directory, recording)))
+          .isEqualTo(IntStream.range(0, 120).boxed().toList());
+    } finally {
+      firstChunkRead.countDown();
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void failsInsteadOfRepeatingItselfAfterItsEncoderIsKilled() throws IOException {
+    byte[] file = Files.readAllBytes(createRecording(40, "1", "matroska"));
+    try (TestWebServer server = new TestWebServer(false, name -> file);
+        Camera camera =
+            FfmpegCamera.open(new CameraInput(server.getUrl("goal"), null, false), TestVideos.SMALL_FORMAT)) {
+      assertThat(camera.readChunk()).isNotNull();
+      ProcessHandle.current()
+          .descendants()
+          .filter(child -> child.info().commandLine().orElse("").contains("libx264"))
+          .forEach(ProcessHandle::destroyForcibly);
+
+      assertThatThrownBy(() -> Recording.readSegments(camera.getFormat(), camera::readChunk, 10))
+          .hasMessageContaining("was interrupted");
+    }
+  }
+
+  @Test
+  void repeatsAnHlsRecordingAsABackup() throws IOException {
+    Path playlist = createRecording(1, "1", "hls -hls_playlist_type vod");
+    Files.move(playlist, directory.resolve("slate.m3u8"));
+    try (TestWebServer server = new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)));
+        Camera camera =
+            FfmpegCamera.prepareBackup(new CameraInput(server.getUrl("slate.m3u8"), null, false), TestVideos.SMALL_FORMAT)
+                .openCamera()) {
+      assertThat(Recording.readSegments(camera.getFormat(), camera::readChunk, 3).getDurationMs()).isEqualTo(3000);
     }
   }
 

@@ -399,6 +399,34 @@ class SourceRecoveryTest {
     }
   }
 
+  /** MPEG-TS declares these tracks without their codec, and their first packets are late. */
+  @ParameterizedTest
+  @CsvSource({"1,-mpegts_flags latm", "4,-mpegts_flags latm", "1,-c:a mp2 -mpegts_m2ts_mode 1"})
+  void findsAudioWhoseCodecTheTablesOmit(int startSeconds, String options) throws IOException {
+    byte[] stream = createStream(8, "-af atrim=%d %s -f mpegts".formatted(startSeconds, options));
+    try (TestWebServer server = new TestWebServer(true, name -> stream);
+        Camera camera =
+            FfmpegCamera.open(new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
+      Path result = TestVideos.saveRecording(directory, readSegments(camera, 4));
+
+      assertThat(NumberedVideo.describeTone(result)).contains("#####.....".repeat(3));
+    }
+  }
+
+  @Test
+  void findsTheAudioOfAnotherSenderAfterLatm() throws IOException {
+    byte[] latm = createStream(2, "-af atrim=1 -mpegts_flags latm -f mpegts");
+    byte[] adts = createStream(6, "-f mpegts");
+    AtomicInteger requestCount = new AtomicInteger();
+    try (TestWebServer server = new TestWebServer(true, name -> requestCount.incrementAndGet() == 1 ? latm : adts);
+        Camera camera =
+            FfmpegCamera.open(new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
+      Path result = TestVideos.saveRecording(directory, readSegments(camera, 6));
+
+      assertThat(NumberedVideo.describeTone(result)).contains("#####.....".repeat(3));
+    }
+  }
+
   /** The sender is silent after the first fragment that lacks its sound. */
   @Test
   @ExpectedToFail("Absent sound cannot be told from sound that the network delays")
