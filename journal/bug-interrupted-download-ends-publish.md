@@ -10,5 +10,6 @@
 - **Test:** `SourceRecoveryTest.reconnectsToALiveSourceWithAPlaceholderLength`, `opensAPictureWhoseUrlHasAQuery`,
   `SourceRecoveryTest.resumesAnInterruptedDownloadOrFails`, `endsWithARecordingThatStartsBetweenKeyFrames`.
 - **Cost:** One ffprobe at the first end of a live HTTP source, also after an error. MPEG-TS from a server without ranges still starts again, with a warning.
-- **Still open:** On ffmpeg 9, the MP4 case of the placeholder test fails. The likely cause: that version also reports an error during demuxing at the end of whole MP4 without a size,
-  so `DecoderLog` ignores that line for all MP4. Ignoring it only if the size is unknown has not been tried.
+- **Regression:** ffmpeg 9 also reports an error during demuxing at the end of whole MP4 without a size. The first version ignored that line for all MP4, so a placeholder length ended `publish` there.
+  ffmpeg 5.1 reports one if a server ends such a response by closing the connection, which gave a whole recording exit code 2. A read error now proves a truncation only if the size is known.
+  `HttpRecordingTest.endsWithAWholeRecordingWhoseServerGivesNoLength` shows the second case.

@@ -8,3 +8,5 @@
 - **Test:** `SynchroniserTest.keepsAnRtpPacketThatTakesLongToFill`.
 - **Cost:** Absent audio delays such a source's video by about 0.8 s, [as it must](bug-absent-mp4-audio-delays-video.md) if no sound is to be lost:
   `SynchroniserTest.absentRtpAudioOfAggregatedFramesDelaysVideoByAtMostHalfASecond` is expected to fail.
+- **Narrowed:** One long frame per packet, such as AAC at 8 kHz, also passed for several, and got that delay. `SynchroniserTest.absentRtpAudioOfLongSingleFramesDelaysVideoByAtMostHalfASecond` shows it.
+  For the rest, a stopped track and a packet that is still being filled have delivered the same bytes after 0.5 s.

@@ -7,5 +7,6 @@
 - **Failed attempts:** The probe's length must be set before the format is known. A longer one for all sources delays MPEG-TS, whose probe ends early only with `-scan_all_pmts 0`,
   and ffmpeg refuses that option for any other format. A limit in bytes also ends the search for a fast MPEG-TS source's tables. A relay that shows Java the first bytes of every
   transport would fix it, at the price of another process in each camera's path; it was not built.
+  A longer probe only lowers the threshold, to 27 kbit/s with the 600 ms that SRT now has. ffmpeg decodes no track that appears after its probe, and no option ends a probe at the later of a duration and a size.
 - **Test:** `SourceRecoveryTest.findsTheAudioOfSlowMpegPs`; `TransportTest.keepsTheFirstConnectionOfSlowMpegPs` is expected to fail.
 - **Cost:** Such a source starts 3 s later.

@@ -49,6 +49,9 @@ public record CameraInput(
   private static final Pattern PICTURE_WITH_PERCENT_SIGN =
       Pattern.compile("(?is).*%.*\\.(png|jpe?g|bmp|tiff?|webp)");
 
+  /** Outlasts a multiplex's first audio packet, so that its sender need not be disconnected. */
+  private static final List<String> SRT_PROBE_OPTIONS = List.of("-analyzeduration", "600000");
+
   /** The limits of SRTO_PASSPHRASE. */
   private static final int MIN_PASSPHRASE_BYTES = 10;
 
@@ -103,6 +106,7 @@ public record CameraInput(
       input =
           resolveUrl(url, options)
               .withOptions(Input.LOW_DELAY_OPTIONS)
+              .withOptions(url.getScheme().equals("srt") ? SRT_PROBE_OPTIONS : List.of())
               .withOptions("mpeg".equals(ffmpegFormat) ? Input.PROGRAM_STREAM_OPTIONS : List.of())
               .withDecoderOptions(AspectRatioOptions.getOptions());
     } else if (file.exists() || ffmpegFormat != null) {
@@ -154,7 +158,8 @@ public record CameraInput(
         && !PICTURE.matcher(location).matches()) {
       // Resumes an interrupted download at its offset, if the server accepts ranges.
       options.addAll(List.of("-reconnect", "1", "-reconnect_delay_max", "1"));
-      options.addAll(List.of("-rw_timeout", Long.toString(getHttpTimeout(stallTimeout).toMillis() * 1000)));
+      options.addAll(
+          List.of("-rw_timeout", Long.toString(getHttpTimeout(stallTimeout).toMillis() * 1000)));
     } else if (DATAGRAM_SCHEMES.contains(scheme)) {
       options.addAll(List.of("-localaddr", url.getHost().replaceAll("[\\[\\]]", "")));
     }

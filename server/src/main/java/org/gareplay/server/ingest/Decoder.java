@@ -27,6 +27,7 @@ final class Decoder implements AutoCloseable {
 
   static final String UNUSABLE_AUDIO = " has audio that ffmpeg cannot decode";
   static final String UNTYPED_AUDIO = " declares a track whose codec takes a longer probe";
+  static final String MISSING_SEGMENTS = " lacks the segments that ffmpeg requests";
   static final String SEVERAL_VARIANTS = " has several variants";
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
@@ -41,6 +42,9 @@ final class Decoder implements AutoCloseable {
 
   /** A recording's frames span its declared duration within this error. */
   private static final long MAX_DURATION_ERROR_US = 1_000_000;
+
+  /** ffmpeg skips a DASH segment that does not exist yet, and then each later one at once. */
+  private static final int MAX_SKIPPED_DASH_SEGMENT_COUNT = 20;
 
   private static final int PICTURE_QUEUE_LENGTH = 4;
 
@@ -71,6 +75,10 @@ final class Decoder implements AutoCloseable {
   private boolean missingAudioReported;
   private boolean wrongPassphraseReported;
   private long maxPauseUs;
+
+  /** Since the latest picture. */
+  private int skippedSegmentCount;
+
   private long waitedNs;
   private long frameWaitNs;
   private final TrackMonitor tracks;
@@ -81,6 +89,7 @@ final class Decoder implements AutoCloseable {
   private volatile boolean exhausted;
   private volatile boolean premature;
   private volatile boolean truncated;
+  private volatile boolean trackLost;
   private volatile List<String> latmIds = List.of();
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
@@ -152,6 +161,14 @@ final class Decoder implements AutoCloseable {
     return premature;
   }
 
+  /** Returns the error of an MPEG-TS recording that could be decoded only in part, or null. */
+  @Nullable String findTrackLoss() {
+    return trackLost && source.format().equals("mpegts")
+        ? input.name()
+            + " changes its tracks or their codecs, and only the first ones can be decoded; split it there"
+        : null;
+  }
+
   /** Returns whether a recording provably lacks its end. */
   boolean isTruncated() {
     return truncated || (premature && (source.sizeKnown() || source.isSegmented()));
@@ -159,7 +176,7 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
   long getIndexedEndUs() {
-    return source.format().equals("mov") && !log.hasSubtitles() && !process.hasLoggedError()
+    return source.format().equals("mov") && !log.hasAuxiliaryTrack() && !process.hasLoggedError()
         ? source.durationUs()
         : 0;
   }
@@ -219,6 +236,7 @@ final class Decoder implements AutoCloseable {
       ended = true;
       throw e;
     }
+    trackLost = trackLost || tracks.isVideoReplaced() || log.hasLaterVideo();
     exhausted = true;
     ended = true;
     process.checkExit(input);
@@ -274,13 +292,15 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the frame that {@code event} announces, if any. */
   private byte @Nullable [] handleEvent(DecoderLog.Event event) throws IOException {
-    String problem = stallTimeout == null || isFinite() ? null : tracks.findProblem(event);
-    if (problem != null) {
+    String problem = tracks.findProblem(event);
+    if (problem != null && stallTimeout != null && !isFinite()) {
       throw new InvalidVideoException(input.name() + problem);
     }
+    trackLost = trackLost || problem != null;
     if (event instanceof DecoderLog.Picture picture) {
       recordTimestamp(picture.timestampUs());
       pictureDecoded = true;
+      skippedSegmentCount = 0;
       waitedNs = 0;
       return pictures.takeItem();
     }
@@ -305,7 +325,7 @@ final class Decoder implements AutoCloseable {
           stallTimeout != null
               && input.audioStream() != null
               && log.mayHideAudioTrack(Math.max(1, input.audioTrack()));
-      if (untyped && input.hasShortProbe()) {
+      if (untyped && !input.hasProgramStreamProbe()) {
         throw new InvalidVideoException(input.name() + UNTYPED_AUDIO);
       }
       if ((untyped || input.selectsAudioTrack()) && !input.findsAudio(source)) {
@@ -327,7 +347,7 @@ final class Decoder implements AutoCloseable {
       premature = true;
       truncated = truncated || end.truncated();
     } else if (event instanceof DecoderLog.SkippedSegment && input.trusted()) {
-      LOGGER.atWarn().addKeyValue("input", input.name()).log("cannot fetch a segment");
+      reportSkippedSegment();
     } else if (event instanceof DecoderLog.UnmappedAudio) {
       audioMapped = false;
     } else if (event instanceof DecoderLog.MissingChannel) {
@@ -339,6 +359,15 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
     return null;
+  }
+
+  private void reportSkippedSegment() throws InvalidVideoException {
+    if (++skippedSegmentCount == 1) {
+      LOGGER.atWarn().addKeyValue("input", input.name()).log("cannot fetch a segment");
+    } else if (skippedSegmentCount > MAX_SKIPPED_DASH_SEGMENT_COUNT
+        && source.format().equals("dash")) {
+      throw new InvalidVideoException(input.name() + MISSING_SEGMENTS);
+    }
   }
 
   private void reportWrongPassphrase() throws InvalidVideoException {

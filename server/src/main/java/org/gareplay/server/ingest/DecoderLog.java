@@ -1,8 +1,8 @@
 package org.gareplay.server.ingest;
 
-import java.util.List;
-import java.util.ArrayList;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +37,7 @@ final class DecoderLog {
               + "|color_trc:(?<transfer>arib-std-b67|smpte2084|\\w)"
               + "|config in time_base: [\\d/]+, frame_rate: (?<frames>\\d{1,9})/(?<seconds>\\d{1,9})");
   private static final String NEW_AUDIO = "New audio stream ";
+  private static final String NEW_VIDEO = "New video stream ";
 
   /** The wordings of ffmpeg 5 and of ffmpeg 6.1 and later. */
   private static final Pattern DECODING_ERROR =
@@ -78,7 +79,7 @@ final class DecoderLog {
   private static final Pattern SKIPPED_SEGMENT =
       Pattern.compile(
           FfmpegProcess.LOG_CONTEXT
-              + "\\[warning] (Failed to open segment|skipping \\d+ segments ahead)");
+              + "\\[warning] (Failed to open (segment|fragment)|skipping \\d+ segments ahead)");
 
   private static final String FRAGMENT_HEADER = ", using it for dts";
 
@@ -104,7 +105,7 @@ final class DecoderLog {
    */
   record PrematureEnd(boolean truncated) implements Event {}
 
-  /** HLS goes on without a segment. */
+  /** HLS or DASH goes on without a segment. */
   record SkippedSegment() implements Event {}
 
   /** The audio track lacks a selected channel, which is silent instead. */
@@ -128,6 +129,9 @@ final class DecoderLog {
   /** An audio track that the header did not declare, which only a new connection can decode. */
   record UndeclaredAudio() implements Event {}
 
+  /** The same for a video track. */
+  record UndeclaredVideo() implements Event {}
+
   /** An SRT handshake has failed because the two passphrases differ. */
   record WrongPassphrase() implements Event {}
 
@@ -138,13 +142,15 @@ final class DecoderLog {
   private final Consumer<Event> listener;
   private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
-  private boolean subtitled;
+  private boolean auxiliaryTrack;
   private final List<String> latmIds = new ArrayList<>();
 
   /** The number of audio tracks before the first LATM track without a codec. */
   private int untypedLatmIndex = Integer.MAX_VALUE;
 
   private boolean untypedPrivateTrack;
+  private int programCount;
+  private boolean unreadVideo;
   private int audioHash;
   private int wrongNonceCount;
   private double framesPerSecond;
@@ -163,9 +169,9 @@ final class DecoderLog {
     return audioHash;
   }
 
-  /** Valid once {@link Opened} has been reported. */
-  boolean hasSubtitles() {
-    return subtitled;
+  /** Returns whether the open input has subtitles or data, such as a timecode or chapters. */
+  boolean hasAuxiliaryTrack() {
+    return auxiliaryTrack;
   }
 
   /** Valid once {@link Opened} has been reported. */
@@ -173,10 +179,20 @@ final class DecoderLog {
     return List.copyOf(latmIds);
   }
 
-  /** Returns whether audio track {@code number}, from 1, may be one that the probe has not typed. */
+  /**
+   * Returns whether audio track {@code number}, from 1, may be one that the probe has not typed.
+   */
   boolean mayHideAudioTrack(int number) {
     return untypedLatmIndex < number
         || (untypedPrivateTrack && source.audioIndexes().size() < number);
+  }
+
+  /**
+   * Returns whether the only program has a further video track of which the probe got no packet.
+   * ffmpeg declares such a track when it reads the end of a file for its duration.
+   */
+  boolean hasLaterVideo() {
+    return unreadVideo && programCount == 1;
   }
 
   /** Returns an empty audio source. As the second input, it ends the first one's description. */
@@ -217,6 +233,8 @@ final class DecoderLog {
     Matcher error = DECODING_ERROR.matcher(line);
     if (line.contains(NEW_AUDIO)) {
       listener.accept(new UndeclaredAudio());
+    } else if (line.contains(NEW_VIDEO)) {
+      listener.accept(new UndeclaredVideo());
     } else if (error.lookingAt()) {
       int streamIndex = Integer.parseInt(error.group(error.group(1) == null ? 2 : 1));
       listener.accept(new DecodingError(source.audioIndexes().contains(streamIndex)));
@@ -244,7 +262,9 @@ final class DecoderLog {
     } else {
       source = source.withLine(line);
       parseProbedTrack(line);
-      subtitled = subtitled || line.contains(": Subtitle: ");
+      programCount += line.startsWith("[info]   Program ") ? 1 : 0;
+      unreadVideo |= source.videoCount() > 1 && line.contains("], 0, 1/90000: Video: ");
+      auxiliaryTrack = auxiliaryTrack || line.contains(": Subtitle: ") || line.contains(": Data: ");
       if (line.contains(": Audio: ")) {
         audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9}(,| kb/s)", "").hashCode();
       }

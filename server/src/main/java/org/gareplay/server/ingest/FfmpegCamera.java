@@ -43,6 +43,9 @@ public final class FfmpegCamera implements Camera {
   private static final Pattern LATE_TRACK =
       Pattern.compile("matches no streams|" + TrackMonitor.ADDED_AUDIO);
 
+  /** Covers the attempts with longer probes, or without undecodable audio. */
+  private static final int MAX_FAILED_DOWNLOAD_COUNT = 5;
+
   /** Finds a track that starts late on every connection. */
   private static final List<String> LONG_PROBE_OPTIONS =
       List.of("-analyzeduration", "10M", "-probesize", "50M");
@@ -69,7 +72,11 @@ public final class FfmpegCamera implements Camera {
   /** The PIDs whose codec the connection declares to ffmpeg. */
   private List<String> latmIds = List.of();
 
+  /** Whether ffmpeg reads in real time, so that it does not overtake the source. */
+  private boolean readRateLimited;
+
   private boolean chunkReturned;
+  private int failedDownloadCount;
   private int unusableAudioHash;
   private volatile boolean knownLive;
   private volatile boolean closed;
@@ -192,9 +199,7 @@ public final class FfmpegCamera implements Camera {
                 || (!everOpened && PERMANENT_ERROR.matcher(problem).find()))) {
           throw e;
         }
-        if (repetition == Repetition.NEVER && chunkReturned && !knownLive && !closed && pipeline.getDecoder().isDownload()) {
-          throw new IOException("the recording at " + input.name() + " was interrupted: " + problem, e);
-        }
+        checkFailedDownload(problem);
       }
       if (!reopenInput(adaptInput(problem))) {
         return null;
@@ -233,6 +238,7 @@ public final class FfmpegCamera implements Camera {
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
     lateProgramStreamTrack |=
         lateTrackCount > 0 && pipeline.getDecoder().getSource().isProgramStream();
+    readRateLimited |= problem.endsWith(Decoder.MISSING_SEGMENTS);
     untypedAudio |= problem.endsWith(Decoder.UNTYPED_AUDIO);
     if (untypedAudio && pipeline.getDecoder().isOpened()) {
       latmIds = pipeline.getDecoder().getLatmIds();
@@ -249,17 +255,40 @@ public final class FfmpegCamera implements Camera {
     if (lateTrackCount > 1) {
       return input.withOptions(LONG_PROBE_OPTIONS);
     }
-    return input.withOptions(lateProgramStreamTrack || untypedAudio ? Input.PROGRAM_STREAM_OPTIONS : List.of());
+    return input.withOptions(
+        lateProgramStreamTrack || untypedAudio ? Input.PROGRAM_STREAM_OPTIONS : List.of());
   }
 
   /** Fails instead of reconnecting, which would repeat the recording from its start. */
   private void checkDownload(Decoder decoder) throws IOException {
-    if (input.live() && decoder.isTruncated() && !closed) {
-      String problem = "the recording at " + input.name() + " ended prematurely";
+    String problem =
+        input.live() && decoder.isTruncated()
+            ? "the recording at " + input.name() + " ended prematurely"
+            : decoder.findTrackLoss();
+    if (problem != null && !closed) {
       if (repetition == Repetition.NEVER) {
         throw new IOException(problem);
       }
       reportProblem(problem);
+    }
+  }
+
+  /**
+   * Lets a recording be opened again only a few times, and only if none of it has been returned.
+   */
+  private void checkFailedDownload(String problem) throws IOException {
+    if (repetition != Repetition.NEVER
+        || knownLive
+        || closed
+        || !pipeline.getDecoder().isDownload()) {
+      return;
+    }
+    if (chunkReturned) {
+      throw new IOException("cannot continue the recording: " + problem);
+    }
+    if (++failedDownloadCount == MAX_FAILED_DOWNLOAD_COUNT) {
+      throw new IOException(
+          problem + "; MP4 whose index is at its end needs a server that accepts ranges");
     }
   }
 
@@ -304,7 +333,9 @@ public final class FfmpegCamera implements Camera {
 
   /** Returns false if the camera has been closed. */
   private boolean reopenInput(Input next) throws IOException {
-    connection = next.withLatmTracks(latmIds);
+    connection =
+        next.withLatmTracks(latmIds)
+            .withDecoderOptions(readRateLimited ? List.of("-re") : List.of());
     chunkReturned = false;
     // A recording is opened again only to be played from its start.
     repeatFilter = knownLive ? repeatFilter : new RepeatFilter();

@@ -1,6 +1,5 @@
 package org.gareplay.server.ingest;
 
-import java.util.Collections;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,9 +88,8 @@ record Input(
         .withDecoderOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
   }
 
-  /** Returns whether only {@link #LOW_DELAY_OPTIONS} set the probe's duration. */
-  boolean hasShortProbe() {
-    return Collections.frequency(options, "-analyzeduration") == 1;
+  boolean hasProgramStreamProbe() {
+    return options.containsAll(PROGRAM_STREAM_OPTIONS);
   }
 
   /** Decodes these MPEG-TS PIDs as AAC in LATM, even if the probe gets none of their packets. */

@@ -76,8 +76,8 @@ final class Synchroniser {
   }
 
   /**
-   * Declares an operator's source, which may be a recording with still periods of any length. {@code
-   * test} decides that for each possible one, given its duration in microseconds.
+   * Declares an operator's source, which may be a recording with still periods of any length.
+   * {@code test} decides that for each possible one, given its duration in microseconds.
    */
   void expectRecording(LongPredicate test) {
     recorded = test;

@@ -18,12 +18,16 @@ final class TrackMonitor {
   /** Packet loss causes at most one error per picture; the wrong decoder causes many. */
   private static final int MAX_EXCESS_ERROR_COUNT = 75;
 
+  /** The decoder may still hold so many pictures of a track that has been replaced. */
+  private static final int RECOVERY_PICTURE_COUNT = 40;
+
   private final boolean audioSelected;
   private boolean pictureDecoded;
   private boolean audioDecoded;
   private boolean audioAdded;
   private int silentPictureCount;
   private int awaitedSoundCount;
+  private int awaitedPictureCount;
   private int excessVideoErrorCount;
   private int excessAudioErrorCount;
 
@@ -50,10 +54,16 @@ final class TrackMonitor {
         : null;
   }
 
+  /** Returns whether the pictures have ended where another video track began. */
+  boolean isVideoReplaced() {
+    return awaitedPictureCount > 0;
+  }
+
   private void countEvent(DecoderLog.Event event) {
     if (event instanceof DecoderLog.Picture) {
       pictureDecoded = true;
       silentPictureCount++;
+      awaitedPictureCount = Math.max(0, awaitedPictureCount - 1);
       excessVideoErrorCount = Math.max(0, excessVideoErrorCount - 1);
     } else if (event instanceof DecoderLog.Sound) {
       audioDecoded = true;
@@ -62,6 +72,8 @@ final class TrackMonitor {
       excessAudioErrorCount = Math.max(0, excessAudioErrorCount - 1);
     } else if (event instanceof DecoderLog.UndeclaredAudio) {
       audioAdded = true;
+    } else if (event instanceof DecoderLog.UndeclaredVideo) {
+      awaitedPictureCount = RECOVERY_PICTURE_COUNT;
     } else if (event instanceof DecoderLog.DecodingError error && error.audio()) {
       awaitedSoundCount = RECOVERY_SOUND_COUNT;
       excessAudioErrorCount++;

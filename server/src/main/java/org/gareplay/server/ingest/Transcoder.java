@@ -45,6 +45,10 @@ public final class Transcoder {
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));
       Recording.copySegments(pipeline::readChunk, maxSegmentCount, sink);
+      String loss = pipeline.getDecoder().findTrackLoss();
+      if (loss != null && !input.trusted()) {
+        throw new InvalidVideoException(loss);
+      }
     }
   }
 }

@@ -1,24 +1,24 @@
 package org.gareplay.server.ingest;
 
-import org.gareplay.media.CaptureChunk;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
-import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.gareplay.media.CaptureChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,7 +88,14 @@ class HttpRecordingTest {
         });
     server.start();
     CameraInput input =
-        new CameraInput("http://127.0.0.1:" + server.getAddress().getPort(), null, false, false, null, AudioChannels.FIRST_PAIR, Duration.ofMillis(500));
+        new CameraInput(
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            null,
+            false,
+            false,
+            null,
+            AudioChannels.FIRST_PAIR,
+            Duration.ofMillis(500));
     try (Camera camera = FfmpegCamera.open(input, TestVideos.SMALL_FORMAT)) {
       Recording recording =
           Recording.readSegments(
@@ -113,7 +120,8 @@ class HttpRecordingTest {
     byte[] file = Files.readAllBytes(createRecording(40, "1", "matroska"));
     try (TestWebServer server = new TestWebServer(false, name -> file);
         Camera camera =
-            FfmpegCamera.open(new CameraInput(server.getUrl("goal"), null, false), TestVideos.SMALL_FORMAT)) {
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("goal"), null, false), TestVideos.SMALL_FORMAT)) {
       assertThat(camera.readChunk()).isNotNull();
       ProcessHandle.current()
           .descendants()
@@ -121,7 +129,18 @@ class HttpRecordingTest {
           .forEach(ProcessHandle::destroyForcibly);
 
       assertThatThrownBy(() -> Recording.readSegments(camera.getFormat(), camera::readChunk, 10))
-          .hasMessageContaining("was interrupted");
+          .hasMessageContaining("cannot continue");
+    }
+  }
+
+  @Test
+  void failsIfTheIndexIsBeyondReach() throws IOException {
+    byte[] file = Files.readAllBytes(createRecording(20, "1", "mp4"));
+    try (TestWebServer server = new TestWebServer(false, name -> file);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("goal"), null, false), TestVideos.SMALL_FORMAT)) {
+      assertThatThrownBy(camera::readChunk).hasMessageContaining("ranges");
     }
   }
 
@@ -129,11 +148,15 @@ class HttpRecordingTest {
   void repeatsAnHlsRecordingAsABackup() throws IOException {
     Path playlist = createRecording(1, "1", "hls -hls_playlist_type vod");
     Files.move(playlist, directory.resolve("slate.m3u8"));
-    try (TestWebServer server = new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)));
+    try (TestWebServer server =
+            new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)));
         Camera camera =
-            FfmpegCamera.prepareBackup(new CameraInput(server.getUrl("slate.m3u8"), null, false), TestVideos.SMALL_FORMAT)
+            FfmpegCamera.prepareBackup(
+                    new CameraInput(server.getUrl("slate.m3u8"), null, false),
+                    TestVideos.SMALL_FORMAT)
                 .openCamera()) {
-      assertThat(Recording.readSegments(camera.getFormat(), camera::readChunk, 3).getDurationMs()).isEqualTo(3000);
+      assertThat(Recording.readSegments(camera.getFormat(), camera::readChunk, 3).getDurationMs())
+          .isEqualTo(3000);
     }
   }
 

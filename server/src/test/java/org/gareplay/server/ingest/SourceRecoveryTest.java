@@ -15,6 +15,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -313,6 +315,74 @@ class SourceRecoveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-c:a mp2", "-mpegts_start_pid 400"})
+  void reportsTheChangedTracksOfAFile(String change) throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(createStream(6, "-f mpegts"));
+    stream.write(createStream(4, change + " -output_ts_offset 6 -tables_version 1 -f mpegts"));
+    Path file = Files.write(directory.resolve("stream"), stream.toByteArray());
+
+    assertThatThrownBy(() -> TestVideos.normaliseUpload(file))
+        .isInstanceOf(InvalidVideoException.class)
+        .hasMessageContaining("changes its tracks");
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput(file.toString(), null, false), TestVideos.SMALL_FORMAT)) {
+      assertThatThrownBy(() -> readSegments(camera, 6)).hasMessageContaining("changes its tracks");
+    }
+  }
+
+  @Test
+  void ignoresTheDurationOfATimecodeTrack() throws IOException {
+    createStream(8, "-timecode 10:00:00:00 -f mov");
+    Path upload =
+        TestVideos.createVideo(
+            directory.resolve("upload.mov"),
+            "-i %s -map 0 -c copy -t 2".formatted(directory.resolve("stream")));
+
+    assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isBetween(1900, 2200);
+  }
+
+  /** Segment n exists from n s after the start, which was 9 s before the first request. */
+  @Test
+  void staysBehindTheEndOfLiveDashWithoutATimeline() throws IOException {
+    Path manifest =
+        TestVideos.createVideo(
+            directory.resolve("live.mpd"),
+            NumberedVideo.formatSource(60, 0) + "-an -seg_duration 1 -use_timeline 0");
+    Instant start = Instant.now().minusSeconds(9).truncatedTo(ChronoUnit.SECONDS);
+    byte[] liveManifest =
+        Files.readString(manifest)
+            .replaceFirst(
+                "type=\"static\"\\s+mediaPresentationDuration=\"[^\"]+\"",
+                "type='dynamic' timeShiftBufferDepth='PT8S' suggestedPresentationDelay='PT4S' availabilityStartTime='%s'"
+                    .formatted(start))
+            .getBytes(StandardCharsets.UTF_8);
+    try (TestWebServer server =
+            new TestWebServer(
+                false,
+                name ->
+                    name.endsWith(".mpd")
+                        ? liveManifest
+                        : name.startsWith("chunk")
+                                && start
+                                    .plusSeconds(Integer.parseInt(name.replaceAll(".*-|\\..*", "")))
+                                    .isAfter(Instant.now())
+                            ? null
+                            : Files.readAllBytes(directory.resolve(name)));
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("live.mpd"), null, false), TestVideos.SMALL_FORMAT)) {
+      List<Integer> frames =
+          NumberedVideo.readFrameIndexes(
+              TestVideos.saveRecording(directory, readSegments(camera, 4)));
+
+      assertThat(frames).isSorted().hasSizeGreaterThan(180);
+      // A connection that has overtaken the source is silent for 20 s.
+      assertThat(frames.get(frames.size() - 1) - frames.get(0) - frames.size()).isLessThan(300);
+    }
+  }
+
   @Test
   void reconnectsAfterItsEncoderDies() throws IOException {
     VideoFormat format = new VideoFormat(162, 92, TestVideos.SMALL_FORMAT.stream());
@@ -406,7 +476,8 @@ class SourceRecoveryTest {
     byte[] stream = createStream(8, "-af atrim=%d %s -f mpegts".formatted(startSeconds, options));
     try (TestWebServer server = new TestWebServer(true, name -> stream);
         Camera camera =
-            FfmpegCamera.open(new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
       Path result = TestVideos.saveRecording(directory, readSegments(camera, 4));
 
       assertThat(NumberedVideo.describeTone(result)).contains("#####.....".repeat(3));
@@ -418,9 +489,11 @@ class SourceRecoveryTest {
     byte[] latm = createStream(2, "-af atrim=1 -mpegts_flags latm -f mpegts");
     byte[] adts = createStream(6, "-f mpegts");
     AtomicInteger requestCount = new AtomicInteger();
-    try (TestWebServer server = new TestWebServer(true, name -> requestCount.incrementAndGet() == 1 ? latm : adts);
+    try (TestWebServer server =
+            new TestWebServer(true, name -> requestCount.incrementAndGet() == 1 ? latm : adts);
         Camera camera =
-            FfmpegCamera.open(new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
       Path result = TestVideos.saveRecording(directory, readSegments(camera, 6));
 
       assertThat(NumberedVideo.describeTone(result)).contains("#####.....".repeat(3));

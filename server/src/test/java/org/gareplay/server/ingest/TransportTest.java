@@ -114,6 +114,16 @@ class TransportTest {
   }
 
   @Test
+  void keepsTheFirstConnectionOfAnSrtSenderWithLatm() throws Exception {
+    Path source = createSource(0, "mpegts -b:a 32k -bf 2");
+
+    Recording recording = readPushedStream(Transport.SRT, source, " -mpegts_flags latm");
+
+    assertThat(NumberedVideo.describeTone(TestVideos.saveRecording(directory, recording)))
+        .contains("#####.....".repeat(5));
+  }
+
+  @Test
   void keepsTheLastFrameOfAnRtmpSenderWithoutAudio() throws Exception {
     Path source = createSource(0, "flv -an -t 6");
 
@@ -179,7 +189,7 @@ class TransportTest {
           yield readLocation(sender.getUrl());
         }
       }
-      case SRT, UDP, RTSP -> readPushedStream(transport, source);
+      case SRT, UDP, RTSP -> readPushedStream(transport, source, "");
       case HTTP -> {
         try (TestWebServer server =
             new TestWebServer(true, name -> Files.readAllBytes(directory.resolve(name)))) {
@@ -202,7 +212,8 @@ class TransportTest {
   }
 
   /** ffmpeg sends {@code source} once the receiver has bound its port. */
-  private static Recording readPushedStream(Transport transport, Path source) throws Exception {
+  private static Recording readPushedStream(Transport transport, Path source, String muxerOptions)
+      throws Exception {
     int port = LiveSourceTest.findFreePort();
     String url = transport.name().toLowerCase(Locale.ROOT) + "://127.0.0.1:" + port;
     Input input =
@@ -218,7 +229,8 @@ class TransportTest {
       awaitBinding(transport == Transport.RTSP ? "tcp" : "udp", port);
       String muxer = transport == Transport.RTSP ? "rtsp -rtsp_transport tcp" : "mpegts";
       List<String> arguments = new ArrayList<>(List.of("-readrate", "4", "-i", "file:" + source));
-      arguments.addAll(FfmpegProcess.formatArguments("-c copy -f %s %s", muxer, url));
+      arguments.addAll(
+          FfmpegProcess.formatArguments("-c copy -f %s %s", muxer + muxerOptions, url));
       FfmpegProcess sender = new FfmpegProcess("ffmpeg", arguments);
       try (sender) {
         return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 3);

@@ -1,0 +1,8 @@
+# Live AAC in LATM was published as silence
+
+- **Found by:** The independent test of clients.
+- **Symptom:** No sound and no warning, if the first audio packet came over 200 ms after the first picture.
+- **Cause:** ffmpeg takes the codec of MPEG-TS types 0x11 and 0x06 from their packets. After the short probe, the track was neither audio nor new.
+- **Fix:** Such a track causes one reconnection. Later connections have a probe of 3 s and declare the PID as LATM, until a sender uses it otherwise. SRT is probed for 600 ms, so that the usual sender is not disconnected.
+- **Test:** `SourceRecoveryTest.findsAudioWhoseCodecTheTablesOmit`, `findsTheAudioOfAnotherSenderAfterLatm`, `TransportTest.keepsTheFirstConnectionOfAnSrtSenderWithLatm`.
+- **Cost:** MPEG-TS over SRT starts 0.4 s later. A private track without descriptors that is silent for the whole longer probe counts as data until the next connection, with a warning.
