@@ -17,6 +17,5 @@ It now ignores a jump of the numbers in a record that looks old, and asks for th
 
 On real processes, with the servers' wall clocks set back by 715 s of a 720 s outage, the running phone gave no outcome at b1aa4f08, and now played 61 of 61 segments.
 
-**Cost.** 8 bytes per log entry. The log does not say whether a witness survived, so every such outage leaves the gap, even within a group of pictures. An app that requests the whole gap needs 180 requests,
-and a phone that misses the first manifest after it can report the outage's length in further skips.
+**Cost.** 8 bytes per log entry. The log does not say whether a witness survived, so every such outage leaves the gap, even within a group of pictures. An app that requests the whole gap needs 180 requests.
 A segment that was captured in the second before the origin resumed can still get a number that a phone has skipped.

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.record.SignedRecord;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -41,10 +43,7 @@ class FormatChangeTest {
     assertThat(phone.listOutcomes())
         .hasSizeLessThan(50)
         .endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL, Outcome.FULL);
-    assertThat(phone.playouts)
-        .map(TestPhone.Playout::segment)
-        .containsAll(
-            missed.stream().map(segment -> segment.getManifest().segment().number()).toList());
+    assertOutcomesFor(phone, missed);
   }
 
   @Test
@@ -118,14 +117,10 @@ class FormatChangeTest {
     network.streamSegments(5);
 
     assertThat(phone.listOutcomes()).hasSizeLessThan(16).endsWith(Outcome.FULL);
-    assertThat(phone.playouts)
-        .map(TestPhone.Playout::segment)
-        .containsAll(
-            saved.stream().map(segment -> segment.getManifest().segment().number()).toList());
+    assertOutcomesFor(phone, saved);
   }
 
   @Test
-  @ExpectedToFail("The phone takes two reserved ranges, and the video between them, for one.")
   void shouldSkipWhatWasSavedBetweenTwoMissedReservations() {
     TestPhone phone = network.addMember();
     network.enrolViewers(5);
@@ -144,6 +139,103 @@ class FormatChangeTest {
     assertThat(phone.playouts)
         .map(TestPhone.Playout::segment)
         .contains(between.getManifest().segment().number());
+  }
+
+  /** Each outage also moves match time by a minute in which no time passes for the phone. A timeline lists seven gaps, so the numbers of an eighth are skipped. */
+  @ParameterizedTest
+  @CsvSource({"2, true, 40", "2, false, 40", "7, false, 60", "8, true, 22000"})
+  void shouldSkipWhatWasSavedBetweenMissedJumpsOfMatchTime(
+      int outageCount, boolean towerConnected, int maxOutcomeCount) {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    List<TestSegment> saved = new ArrayList<>(network.streamSegments(2));
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    for (int index = 0; index < outageCount; index++) {
+      phone.running = false;
+      network.runFor(60 * TestNetwork.SECOND_US);
+      phone.advanceLocalClock(-60 * TestNetwork.SECOND_US);
+      phone.running = true;
+      origin.endOutage();
+      saved.addAll(network.streamSegments(2));
+    }
+
+    phone.towerConnected = towerConnected;
+    phone.receiveFilter = frame -> true;
+    saved.addAll(network.streamSegments(8));
+
+    assertThat(phone.listOutcomes()).hasSizeLessThan(maxOutcomeCount).endsWith(Outcome.FULL);
+    assertOutcomesFor(phone, saved);
+  }
+
+  @Test
+  void shouldSkipWhatWasSavedBetweenTwoMissedChangesToLongerSegments() {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    selectSegmentDuration(200);
+    network.streamSegments(5);
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    List<TestSegment> saved = new ArrayList<>();
+    for (int segmentMs : List.of(400, 1000)) {
+      selectSegmentDuration(segmentMs);
+      origin.restartCamera();
+      saved.addAll(network.streamSegments(5));
+    }
+    phone.playouts.clear();
+
+    // The first record that it hears is the manifest after the second range.
+    phone.receiveRecord(saved.get(5).record());
+    network.runFor(TestNetwork.SECOND_US / 10);
+    phone.towerConnected = true;
+    phone.receiveFilter = frame -> true;
+    saved.addAll(network.streamSegments(6));
+
+    assertThat(phone.listOutcomes()).hasSizeLessThan(40).endsWith(Outcome.FULL);
+    assertOutcomesFor(phone, saved);
+  }
+
+  @Test
+  void shouldNotSkipTheLengthOfAnOutageAgainWithoutTheFirstManifestAfterIt() {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    selectSegmentDuration(200);
+    network.streamSegments(5);
+    origin.running = false;
+    network.runFor(620 * TestNetwork.SECOND_US);
+    phone.playouts.clear();
+
+    origin.running = true;
+    origin.endOutage();
+    origin.captureSegment();
+    phone.receiveTimeline();
+    network.streamSegments(30);
+
+    assertThat(phone.listOutcomes()).hasSizeLessThan(50).contains(Outcome.FULL);
+  }
+
+  @Test
+  void shouldSkipWhatWasSavedAfterTwelveHoursWithoutAnyRecordOnceItHearsOne() {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    network.streamSegments(2);
+    long absenceMs = Timeline.MAX_AGE_MS + 60_000;
+    phone.getNode().onTimer(phone.getLocalUs() + 1000 * absenceMs);
+
+    long timeMs = network.getNowUs() / 1000 + absenceMs;
+    Timeline.Stream earlier = origin.createTimeline().streams().get(0);
+    int latestNumber = earlier.getNumberAt(timeMs) - 1;
+    Timeline.Stream stream =
+        new Timeline.Stream(earlier.streamId(), latestNumber, false, earlier.epochMs(), 2000);
+    phone.advanceLocalClock(1000 * absenceMs);
+    phone.receiveRecord(
+        SignedRecord.signRecord(
+            new Timeline(timeMs, 2000, List.of(stream), 1),
+            origin.getMatchId(),
+            timeMs,
+            0,
+            TestOrigin.getPrivateKey(0)));
+    phone.getNode().onTimer(phone.getLocalUs());
+
+    assertThat(phone.playouts.size()).isBetween(latestNumber, latestNumber + 1);
   }
 
   /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */
@@ -168,6 +260,13 @@ class FormatChangeTest {
     assertThat(phone.listOutcomes())
         .hasSizeLessThan(20)
         .endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL, Outcome.FULL);
+  }
+
+  private static void assertOutcomesFor(TestPhone phone, List<TestSegment> segments) {
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .containsAll(
+            segments.stream().map(segment -> segment.getManifest().segment().number()).toList());
   }
 
   private void selectSegmentDuration(int segmentMs) {

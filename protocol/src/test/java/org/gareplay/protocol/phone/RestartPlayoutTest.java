@@ -195,8 +195,10 @@ class RestartPlayoutTest {
         .containsSequence(IntStream.range(firstWatched, firstWatched + 15).boxed().toList());
   }
 
-  @Test
-  void shouldGiveOutcomesForBacklogThatWasPublishedJustBeforeItLearnedTheTime() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldGiveOutcomesForBacklogThatWasPublishedJustBeforeItLearnedTheTime(
+      boolean towerConnected) {
     startStream(200);
     origin.running = false;
     phone.towerConnected = false;
@@ -211,7 +213,8 @@ class RestartPlayoutTest {
       backlog.add(origin.publishSegment(origin.captureSegment()).getManifest().segment().number());
     }
     network.runFor(SECOND_US / 5);
-    phone.towerConnected = true;
+    phone.towerConnected = towerConnected;
+    phone.receiveFilter = frame -> !towerConnected;
     network.runFor(2 * SECOND_US);
 
     // The first group of pictures began before the subscription.

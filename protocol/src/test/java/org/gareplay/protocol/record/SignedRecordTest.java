@@ -97,7 +97,24 @@ class SignedRecordTest {
         arguments(
             new Timeline(9, 2000, List.of(new Timeline.Stream(77, 5, true, 3, 200)), 6),
             "26",
-            "000007d0 0001 0000004d 00000005 01 000000000003 00c8 0006"));
+            "000007d0 0001 0000004d 00000005 01 000000000003 00c8 0006"),
+        arguments(
+            new Timeline(9, 2000, List.of(createStream(4, List.of(new Timeline.Gap(1, 3)))), 6),
+            "26",
+            "000007d0 0001 0000004d 00000005 06 000000000003 00c8 00000004 00000001 00000003 0006"));
+  }
+
+  private static Timeline.Stream createStream(int backlogNumber, List<Timeline.Gap> gaps) {
+    return new Timeline.Stream(77, 5, false, 3, 200, backlogNumber, gaps);
+  }
+
+  @Test
+  void shouldFitTheLargestTimelineInOneRecord() {
+    Timeline.Stream stream =
+        createStream(4, Collections.nCopies(Timeline.MAX_GAP_COUNT, new Timeline.Gap(1, 3)));
+    Timeline timeline = new Timeline(9, 2000, Collections.nCopies(Directory.MAX_STREAM_COUNT, stream), 6);
+
+    assertThat(SignedRecord.parseRecord(signBody(timeline).getBytes()).getBody()).isEqualTo(timeline);
   }
 
   @ParameterizedTest

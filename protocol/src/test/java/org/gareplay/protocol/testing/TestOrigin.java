@@ -110,8 +110,34 @@ public final class TestOrigin {
     return new Timeline(
         network.getNowUs() / 1000,
         playoutDelayMs,
-        schedules.values().stream().filter(stream -> stream.streamId() != UPLOAD_ID).toList(),
+        schedules.values().stream().filter(stream -> stream.streamId() != UPLOAD_ID).map(this::addBacklogAndGaps).toList(),
         releasedEpoch);
+  }
+
+  private Timeline.Stream addBacklogAndGaps(Timeline.Stream stream) {
+    int backlogNumber = Timeline.Stream.NO_BACKLOG;
+    List<Timeline.Gap> gaps = new ArrayList<>();
+    SegmentId latest = new SegmentId(stream.streamId(), stream.latestNumber());
+    for (TestSegment segment : segments.subMap(latest.withNumber(0), true, latest, true).values()) {
+      Manifest manifest = segment.getManifest();
+      int number = manifest.segment().number();
+      long latenessMs = manifest.deadlineMs() - playoutDelayMs - stream.getScheduledEndMs(number);
+      if (1000 * manifest.deadlineMs() > network.getNowUs() && latenessMs > playoutDelayMs / 2) {
+        backlogNumber = Math.min(backlogNumber, number);
+      }
+      if (manifest.segment().rendition() == 0
+          && number - manifest.previousNumber() > Timeline.MIN_GAP_MS / stream.segmentMs()) {
+        gaps.add(new Timeline.Gap(manifest.previousNumber(), number));
+      }
+    }
+    return new Timeline.Stream(
+        stream.streamId(),
+        stream.latestNumber(),
+        stream.ended(),
+        stream.epochMs(),
+        stream.segmentMs(),
+        backlogNumber,
+        gaps.subList(Math.max(0, gaps.size() - Timeline.MAX_GAP_COUNT), gaps.size()));
   }
 
   void publishTimeline() {

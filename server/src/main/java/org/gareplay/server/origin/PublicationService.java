@@ -135,15 +135,33 @@ final class PublicationService {
     return Math.max(previousMs + 1, time.getNowMs() + state.getDirectory().playoutDelayMs());
   }
 
+  /** See {@link Timeline.Stream#backlogNumber}. */
+  private int findBacklogNumber(SegmentIndex index, SavedSegment latest) {
+    SegmentSlot slot = latest.slot();
+    int delayMs = state.getDirectory().playoutDelayMs();
+    int backlogNumber = Timeline.Stream.NO_BACKLOG;
+    for (int position = index.getCount() - 1; position >= 0; position--) {
+      int number = index.getNumber(position);
+      long deadlineMs = state.getDeadlineMs(latest.getId().withNumber(number));
+      if (deadlineMs <= timelineMs) {
+        break;
+      }
+      long scheduledEndMs = slot.getEndMs() - (long) (slot.number() - number) * slot.segmentMs();
+      backlogNumber = deadlineMs - delayMs - scheduledEndMs > delayMs / 2 ? number : backlogNumber;
+    }
+    return backlogNumber;
+  }
+
   private Timeline createTimeline() {
     List<Timeline.Stream> streams = new ArrayList<>();
     for (Directory.Entry entry : state.getDirectory().streams()) {
-      SavedSegment latest = state.getIndex(entry.streamId()).getLatest();
+      SegmentIndex index = state.getIndex(entry.streamId());
+      SavedSegment latest = index.getLatest();
       if (latest != null) {
         SegmentSlot slot = latest.slot();
         streams.add(
             new Timeline.Stream(
-                entry.streamId(), slot.number(), latest.last(), slot.epochMs(), slot.segmentMs()));
+                entry.streamId(), slot.number(), latest.last(), slot.epochMs(), slot.segmentMs(), findBacklogNumber(index, latest), index.listGaps()));
       }
     }
     return new Timeline(

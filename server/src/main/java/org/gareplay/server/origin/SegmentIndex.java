@@ -1,5 +1,8 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.protocol.record.Timeline;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +27,7 @@ final class SegmentIndex {
 
   private final BitSet keyFrames = new BitSet();
   private final NavigableMap<Integer, StreamFormat> formatsByFirstIndex = new TreeMap<>();
+  private final Deque<Timeline.Gap> gaps = new ArrayDeque<>(0);
   private int count;
   private @Nullable SavedSegment latest;
 
@@ -41,6 +45,13 @@ final class SegmentIndex {
     if (latest == null || !latest.format().equals(segment.format())) {
       formatsByFirstIndex.put(count, segment.format());
     }
+    if (latest != null
+        && segment.slot().number() - latestNumber > Timeline.MIN_GAP_MS / latest.slot().segmentMs()) {
+      if (gaps.size() == Timeline.MAX_GAP_COUNT) {
+        gaps.removeFirst();
+      }
+      gaps.addLast(new Timeline.Gap(latestNumber, segment.slot().number()));
+    }
     keyFrames.set(count, segment.keyFrame());
     endsMs[count] = getStartMs(count) + segment.durationMs();
     numbers[count] = segment.slot().number();
@@ -55,6 +66,11 @@ final class SegmentIndex {
 
   @Nullable SavedSegment getLatest() {
     return latest;
+  }
+
+  /** Returns the gaps that a timeline lists. */
+  List<Timeline.Gap> listGaps() {
+    return List.copyOf(gaps);
   }
 
   int getNumber(int index) {

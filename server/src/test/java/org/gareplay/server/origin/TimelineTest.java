@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import org.gareplay.media.StreamFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
@@ -32,6 +33,47 @@ class TimelineTest extends ShortSegmentFixture {
     assertThat(getLatestTimeline().streams())
         .extracting(Timeline.Stream::latestNumber)
         .containsExactly(14);
+  }
+
+  @Test
+  void shouldListTheNewestGapsAlsoAfterARestart() {
+    StreamFormat shortFormat = cluster.format;
+    for (int count = 0; count <= Timeline.MAX_GAP_COUNT; count++) {
+      for (StreamFormat format : List.of(new StreamFormat(400, 2000, shortFormat.renditionKbps()), shortFormat)) {
+        cluster.crashNode(PUBLISHER);
+        cluster.format = format;
+        cluster.startNode(PUBLISHER);
+        cluster.advanceMs(2500);
+      }
+    }
+    List<Timeline.Gap> expected =
+        cluster.acknowledged.stream()
+            .map(manifest -> new Timeline.Gap(manifest.previousNumber(), manifest.segment().number()))
+            .filter(gap -> gap.nextNumber() - gap.previousNumber() > 1000)
+            .skip(1)
+            .toList();
+    for (int id = 0; id < 3; id++) {
+      cluster.crashNode(id);
+      cluster.startNode(id);
+    }
+    cluster.advanceMs(5000);
+
+    assertThat(getLatestTimeline().streams().get(0).gaps()).hasSize(Timeline.MAX_GAP_COUNT).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldNameABacklogUntilItsDeadlinesHavePassed() {
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber()).isEqualTo(Timeline.Stream.NO_BACKLOG);
+    cluster.setIsolated(PUBLISHER, true);
+    int firstIndex = cluster.acknowledged.size();
+    cluster.advanceMs(6000);
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(1500);
+
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber())
+        .isEqualTo(cluster.acknowledged.get(firstIndex).segment().number());
+    cluster.advanceMs(3000);
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber()).isEqualTo(Timeline.Stream.NO_BACKLOG);
   }
 
   @ParameterizedTest

@@ -46,6 +46,9 @@ final class LiveCursor {
 
   private boolean started;
 
+  /** From this number on, a segment gets an outcome even if it looks expired. */
+  private int firstReportedNumber = Integer.MAX_VALUE;
+
   /** No number without a manifest is skipped before this time. */
   private long minSkipUs = Times.NEVER_US;
 
@@ -135,17 +138,25 @@ final class LiveCursor {
    *
    * @param informedAtUs when the phone learned the time, or {@link Times#FOREVER_US} while it does
    *     not know it
-   * @param reportedFromUs what had been published and had expired by then gets no outcome
+   * @param reportedFromUs what had been published and had expired by then gets no outcome,
+   *     unless an earlier number has had one
    */
   void advance(long informedAtUs, long reportedFromUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
     if (informedAtUs != Times.FOREVER_US) {
       minSkipUs = findMinSkipUs(informedAtUs);
+      Timeline.Stream progress = records.getTimeline().findStream(stream.streamId());
+      if (progress != null) {
+        firstReportedNumber = Math.min(firstReportedNumber, progress.backlogNumber());
+      }
       for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
         referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
         nextNumber = played.number() + 1;
         started = true;
-        if (!isExpiredAt(played.number(), reportedFromUs)
+        if (!isExpiredAt(played.number(), reportedFromUs)) {
+          firstReportedNumber = Math.min(firstReportedNumber, played.number());
+        }
+        if (played.number() >= firstReportedNumber
             || played.number() > schedule.getLatestNumber()) {
           listener.accept(played);
         }

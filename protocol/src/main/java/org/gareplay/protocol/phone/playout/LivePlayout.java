@@ -51,9 +51,6 @@ public final class LivePlayout {
   /** What had been published and had expired by this time gets no outcome. */
   private long reportedFromUs = Times.FOREVER_US;
 
-  /** The local time at which the newest timeline was signed. */
-  private long timelineAtUs;
-
   /** Whether match time has jumped forward since the newest timeline. */
   private boolean jumped;
 
@@ -202,8 +199,6 @@ public final class LivePlayout {
     long offsetUs = clock.getEarliestTimeUs(0);
     if (informedAtUs != Times.FOREVER_US && offsetUs - clockOffsetUs > MIN_JUMP_US) {
       informedAtUs = Times.FOREVER_US;
-      // Segments may have been saved since then, but none in the time that was jumped.
-      reportedFromUs = Math.max(reportedFromUs, timelineAtUs);
       jumped = true;
     }
     clockOffsetUs = offsetUs;
@@ -212,7 +207,6 @@ public final class LivePlayout {
     if (!jumped && (cursor != null || timelineMs > 0)) {
       informedAtUs = Math.min(informedAtUs, nowUs);
       reportedFromUs = Math.min(reportedFromUs, nowUs);
-      timelineAtUs = 1000 * timelineMs - offsetUs;
     }
   }
 

@@ -35,7 +35,8 @@ final class StreamSchedule {
   void addTimeline(Timeline timeline) {
     Timeline.Stream stream = timeline.findStream(streamId);
     if (stream != null && (stream.latestNumber() >= latestNumber || !gridSigned)) {
-      replaceGrid(stream, timeline.timeMs());
+      grid = stream;
+      stream.gaps().forEach(gap -> addGap(gap.previousNumber(), gap.nextNumber()));
       gridSigned = true;
     }
     addLatest(stream == null ? -1 : stream.latestNumber(), timeline.timeMs());
@@ -43,22 +44,25 @@ final class StreamSchedule {
 
   /**
    * Adds a live manifest. Its capture time stands in for the schedule until a timeline arrives, and
-   * moves the schedule if the segment was published ahead of it.
+   * moves the schedule if the segment was published ahead of it. A manifest beyond a gap of unknown
+   * extent has no effect, because only a timeline shows which numbers before it are unused.
    */
   void addManifest(Manifest manifest, int segmentMs, int playoutDelayMs) {
     int number = manifest.segment().number();
     long publishedAtMs = manifest.deadlineMs() - playoutDelayMs;
+    if (followsReservedNumbers(manifest.previousNumber(), publishedAtMs)) {
+      return;
+    }
+    boolean followsGap = followsReservedNumbers(number, publishedAtMs);
+    if (followsGap) {
+      addGap(manifest.previousNumber(), number);
+    }
     if (number >= latestNumber
         && (grid == null || !gridSigned || publishedAtMs < grid.getScheduledEndMs(number))) {
       // After reserved numbers, the directory with the longer duration may still be missing.
-      int intervalMs =
-          followsReservedNumbers(number, publishedAtMs)
-              ? Math.max(segmentMs, manifest.durationMs())
-              : segmentMs;
+      int intervalMs = followsGap ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
       long epochMs = manifest.capturedAtMs() - (number + 1L) * intervalMs;
-      replaceGrid(
-          new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs),
-          publishedAtMs);
+      grid = new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs);
     }
     addLatest(number, publishedAtMs);
   }
@@ -68,22 +72,11 @@ final class StreamSchedule {
     return grid != null && number - grid.getNumberAt(timeMs) > MIN_RESERVED_COUNT;
   }
 
-  /**
-   * A change to longer segments reserves the numbers that phones may skip by the old schedule. That
-   * puts them after {@code timeMs}, and {@code next} before the last known segment.
-   */
-  private void replaceGrid(Timeline.Stream next, long timeMs) {
-    if (grid != null) {
-      int firstNumber = Math.max(latestNumber, grid.getNumberAt(timeMs)) + 1;
-      int endNumber = next.getNumberAt(grid.getScheduledEndMs(grid.latestNumber() - 1));
-      if (endNumber - firstNumber > MIN_RESERVED_COUNT) {
-        reservedEndNumbers.put(firstNumber, Math.min(endNumber, next.latestNumber()));
-      }
-    }
-    grid = next;
+  private void addGap(int previousNumber, int nextNumber) {
+    reservedEndNumbers.put(previousNumber + 1, nextNumber);
   }
 
-  /** Returns the first number from {@code number} on that no change of format has reserved. */
+  /** Returns the first number from {@code number} on that is not in a known gap. */
   int getUnreservedNumber(int number) {
     Map.Entry<Integer, Integer> range = reservedEndNumbers.floorEntry(number);
     return range == null ? number : Math.max(number, range.getValue());
