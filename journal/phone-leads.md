@@ -7,7 +7,6 @@
 | A request past the end of an ended, listed stream gets no callback. | Its camera or a spool may still fill those numbers. The request is answered then, or fails when the stream leaves. | `RequestBindingTest.shouldAnswerRequestPastTheEndOnceTheCameraReturnsOrTheStreamLeaves` |
 | A clip above the 40 MiB that a full disk leaves never plays. | It is delivered whole. What the store dropped is fetched again when it is due, so it can stall. | `RequestBindingTest.shouldDeliverClipThatExceedsWhatAFailingStoreKeeps` |
 | The cache's lock may not exclude another process. | It does, also after a refusal in the same process. | `DiskContentStoreTest.storeOfAnotherProcessIsRefusedUntilTheFirstCloses` |
-| A starting phone without a tower link played three segments up to 330 ms late. | Not reproduced. The cores were saturated, and the time was taken in the listener. The protocol plays nothing that is over 80 ms late on its clock. | None |
 
 ## Leads that were bugs
 

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
@@ -111,6 +112,32 @@ class TimeRelayTest {
   void shouldNotPlayLateAfterDelayedProof(int delayMs) {
     Ticket ticket = network.createConfig(0, 1).ticket();
     TestPhone phone = startUncoveredPhone();
+    TestSegment segment = captureBeforeDelayedProof(phone, ticket, delayMs);
+    network.runFor(SEGMENT_US + SECOND_US / 10 - 1000L * delayMs);
+    phone.receiveSegment(segment, 0);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 350, FULL", "400, 520, SKIPPED", "400, 730, SKIPPED", "600, 930, SKIPPED"})
+  void shouldNotPlayLateIfRecordsAreAsDelayedAsTheProof(int playoutDelayMs, int delayMs, Outcome expected) {
+    network.origin.playoutDelayMs = playoutDelayMs;
+    Ticket ticket = network.createConfig(0, 1).ticket();
+    TestPhone phone = startUncoveredPhone();
+    TestSegment segment = captureBeforeDelayedProof(phone, ticket, delayMs);
+    phone.receiveSegment(segment, 0);
+    network.runFor(SECOND_US);
+
+    assertThat(phone.playouts)
+        .filteredOn(playout -> playout.segment() == segment.getManifest().segment().number())
+        .map(TestPhone.Playout::outcome)
+        .containsExactly(expected);
+  }
+
+  /** Returns a segment that was published at the time that the proof states. */
+  private TestSegment captureBeforeDelayedProof(TestPhone phone, Ticket ticket, int delayMs) {
     // The phone repeats its request once for the frames that followed, with a new nonce.
     network.runUntil(
         () -> phone.listBroadcasts(FrameBody.TimeRequest.class).size() == 2, SECOND_US);
@@ -125,11 +152,7 @@ class TimeRelayTest {
             timeUs,
             ticket.computeTimeMac(nonce, timeUs, false),
             network.origin.sealGrant(ticket, nonce)));
-    network.runFor(SEGMENT_US + SECOND_US / 10 - 1000L * delayMs);
-    phone.receiveSegment(segment, 0);
-    network.runFor(SEGMENT_US);
-
-    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
+    return segment;
   }
 
   @Test

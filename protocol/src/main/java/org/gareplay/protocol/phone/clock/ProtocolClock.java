@@ -66,13 +66,11 @@ public final class ProtocolClock {
   }
 
   /**
-   * Returns whether a slow round trip leaves open that {@code matchTimeMs} has passed. Timelines
+   * Returns whether the round trips leave open that {@code matchTimeMs} has passed. Timelines
    * cannot settle that, because a neighbour can delay them by as much.
    */
   public boolean mayHavePassed(long nowUs, long matchTimeMs) {
-    return !hasRoundTrip()
-        && !Double.isInfinite(upperOffsetUs)
-        && nowUs + (long) upperOffsetUs > 1000 * matchTimeMs;
+    return !Double.isInfinite(upperOffsetUs) && nowUs + (long) upperOffsetUs > 1000 * matchTimeMs;
   }
 
   /** Adds a lower bound on match time that an earlier process derived from a current clock. */

@@ -225,7 +225,7 @@ final class LiveCursor {
     PlayedSegment played = null;
     if (manifest != null
         && clock.isConfirmed()
-        && !clock.mayHavePassed(timer.getNowUs(), manifest.deadlineMs())
+        && !clock.mayHavePassed(timer.getNowUs() + DEADLINE_MARGIN_US - MAX_LATENESS_US, manifest.deadlineMs())
         && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
       boolean decodable = manifest.keyFrame() || referenceRendition != NO_RENDITION;
       // Until the deadline, only the selected rendition ends the wait.
