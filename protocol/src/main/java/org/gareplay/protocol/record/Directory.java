@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The list of live streams, most important first.
  *
  * @param version increases with each change, also between matches: {@code max(previous + 1, now)}
- * @param matchId random for each match, and again for each restore of it; scopes all names, numbers
- *     and keys
+ * @param matchId random for each match; each restore draws its lower half again. It scopes all names, numbers and keys
  * @param stoppedIds the archived streams that an operator stopped while {@code streams} was full
  * @param removedId the stream that this version removes from {@code stoppedIds} for good, or 0
  */
@@ -32,6 +31,9 @@ public record Directory(
 
   /** The names that the origin gives fans' cameras. The group is the first transcoding replica. */
   public static final Pattern FAN_CAMERA_NAME = Pattern.compile("fan-([0-2])[0-9a-f]{10}");
+
+  /** The bits of {@code matchId} that a restore keeps. */
+  public static final long ORIGINAL_MATCH_MASK = -1L << 32;
 
   static final int TYPE_CODE = 3;
 

@@ -179,6 +179,35 @@ class TowerBudgetTest {
     assertThat(phone.listOutcomes()).containsOnly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, SKIPPED", "false, true, SKIPPED", "true, false, FULL", "true, true, FULL"})
+  void shouldCountMobileDataAcrossARestoreButNotIntoTheNextMatch(boolean nextMatch, boolean restarted, Outcome expected) {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    DutyLimits limits = new DutyLimits(false, 0, 60_000);
+    phone.setDutyLimits(limits);
+    network.streamSegments(8);
+    if (!nextMatch) {
+      phone.restartNode();
+      phone.setDutyLimits(limits);
+      phone.subscribeStream("live");
+      network.origin.restoreEmptyBackup();
+    } else {
+      network.origin.startEmptyMatch();
+    }
+    network.runFor(15 * SECOND_US);
+    if (restarted) {
+      phone.restartNode();
+      phone.setDutyLimits(limits);
+      phone.subscribeStream("live");
+    }
+
+    network.runFor(2 * SECOND_US);
+    phone.playouts.clear();
+    network.streamSegments(2);
+
+    assertThat(phone.listOutcomes()).containsOnly(expected);
+  }
+
   @Test
   void shouldNotRequestVideoBeyondMobileDataLimit() {
     TestPhone phone = network.enrolMembers(1).get(0);

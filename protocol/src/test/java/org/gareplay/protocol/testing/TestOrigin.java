@@ -47,6 +47,9 @@ public final class TestOrigin {
   private static final int SEGMENT_BYTES = 12_000;
   private static final int LAST_EPOCH = 20;
 
+  /** A restore changes only the lower half of the match id. */
+  private static final long NEXT_MATCH_STEP = (1L << 32) + 1;
+
   /** Applies to the next directory and to later segments. */
   public int playoutDelayMs = 2000;
 
@@ -222,7 +225,8 @@ public final class TestOrigin {
 
   /** Starts a match with an empty clip catalogue. */
   public void publishNextMatch() {
-    ticketMatchId = ++matchId;
+    matchId += NEXT_MATCH_STEP;
+    ticketMatchId = matchId;
     keyIndex = 0;
     clipEntries.clear();
     publishDirectory(false);
@@ -339,7 +343,7 @@ public final class TestOrigin {
 
   /** Restores a backup without video: tickets and stream ids stay, and all numbers repeat. */
   public void restoreEmptyBackup() {
-    startEmptyMatch(ticketMatchId);
+    startEmptyMatch(matchId + 1, ticketMatchId);
   }
 
   /** Restores a backup that keeps the schedules. */
@@ -351,13 +355,13 @@ public final class TestOrigin {
 
   /** Starts a match without video, and with other match tickets. */
   public void startEmptyMatch() {
-    startEmptyMatch(matchId + 1);
+    startEmptyMatch(matchId + NEXT_MATCH_STEP, matchId + NEXT_MATCH_STEP);
   }
 
-  private void startEmptyMatch(long newTicketMatchId) {
+  private void startEmptyMatch(long newMatchId, long newTicketMatchId) {
     segmentsByEndedMatchId.put(matchId, new HashMap<>(segments));
     ticketMatchId = newTicketMatchId;
-    matchId++;
+    matchId = newMatchId;
     keyIndex = 0;
     clipEntries.clear();
     gopStartNumber = 0;

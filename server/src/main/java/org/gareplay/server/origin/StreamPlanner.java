@@ -269,7 +269,10 @@ final class StreamPlanner {
 
   /** Signs the current streams under a new match id, which voids all earlier records. */
   SignedRecord signNewIncarnation() {
-    return signDirectory(drawMatchId(), copyStreams(), copyStoppedIds(), 0);
+    long matchId =
+        (state.getDirectory().matchId() & Directory.ORIGINAL_MATCH_MASK)
+            | (drawMatchId() & ~Directory.ORIGINAL_MATCH_MASK);
+    return signDirectory(matchId, copyStreams(), copyStoppedIds(), 0);
   }
 
   private long drawMatchId() {

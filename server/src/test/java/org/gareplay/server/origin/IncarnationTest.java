@@ -38,7 +38,7 @@ class IncarnationTest extends ShortSegmentFixture {
       matchIds.add(cluster.edge.directory.matchId());
       keys.add(cluster.edge.contentKeys.deriveKey(1));
 
-      assertThat(matchIds).doesNotHaveDuplicates();
+      assertThat(matchIds).doesNotHaveDuplicates().allMatch(id -> id >> 32 == ticketMatchId >> 32);
       assertThat(keys).doesNotHaveDuplicates();
       assertThat(cluster.edge.tickets.getMatchId()).isEqualTo(ticketMatchId);
       assertThat(cluster.edge.findClip("goal").matchId()).isEqualTo(matchIds.get(restoreId));

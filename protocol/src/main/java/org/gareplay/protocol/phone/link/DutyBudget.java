@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.link;
 
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.phone.ChecksummedEntry;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -20,7 +21,7 @@ public final class DutyBudget {
   private DutyLimits limits = DutyLimits.DEFAULT;
   private long mobileBytes;
 
-  /** The mobile data of earlier processes, which counts only in {@link #earlierMatchId}. */
+  /** The mobile data until the last {@link #saveIfDue}, which counts only in the match {@link #earlierMatchId}. */
   private long earlierBytes;
 
   private long earlierMatchId;
@@ -40,14 +41,16 @@ public final class DutyBudget {
 
   /** Saves the mobile data used, once {@code matchId} is known and so not 0. */
   public void saveIfDue(long nowUs, long matchId) {
-    if (matchId != 0 && nowUs >= saveDueUs) {
+    if (matchId == 0) {
+      return;
+    }
+    boolean sameMatch = ((matchId ^ earlierMatchId) & Directory.ORIGINAL_MATCH_MASK) == 0;
+    earlierBytes = (sameMatch ? earlierBytes : 0) + mobileBytes;
+    earlierMatchId = matchId;
+    mobileBytes = 0;
+    if (nowUs >= saveDueUs) {
       saveDueUs = nowUs + SAVE_INTERVAL_US;
-      earlierBytes = matchId == earlierMatchId ? earlierBytes : 0;
-      entry.writeBody(
-          new WireWriter()
-              .writeInt64(matchId)
-              .writeInt64(earlierBytes + mobileBytes)
-              .toByteArray());
+      entry.writeBody(new WireWriter().writeInt64(matchId).writeInt64(earlierBytes).toByteArray());
     }
   }
 
