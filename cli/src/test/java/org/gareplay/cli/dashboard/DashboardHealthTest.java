@@ -66,7 +66,7 @@ class DashboardHealthTest extends DashboardFixture {
             "400 blocks, 40000 phones, 2000 heads",
             "stream main: live, 40000 viewers, full quality 100.0 %");
     assertThat(runStatus(0, "--json")).contains("\"state\" : \"HEALTHY\"", "\"problems\" : [ ]");
-    assertThat(countProblemsInMetrics()).isZero();
+    assertThat(readMetric("gareplay_problems")).isZero();
 
     origin.close();
     assertProblem("Down", "origin 0: unreachable");
@@ -298,7 +298,12 @@ class DashboardHealthTest extends DashboardFixture {
   void warnsOfABlockOnlyOnTheReportsOfSeveralPhones() throws IOException {
     edge.viewerCounts = Map.of(Outcome.FULL, 4.0, Outcome.SKIPPED, 1.0);
     openHealthyDashboard();
-    assertThat(runStatus(0)).doesNotContain("problem");
+    assertThat(runStatus(0))
+        .doesNotContain("problem")
+        .contains("notice: 400 block(s) lack moving video");
+    assertThat(page.locator("#problems")).containsText("within the limit without one phone");
+    assertThat(readMetric("gareplay_notices")).isOne();
+    assertThat(readMetric("gareplay_problems")).isZero();
     edge.viewerCounts = Map.of(Outcome.FULL, 3.0, Outcome.SKIPPED, 2.0);
     assertProblem("Degraded", "400 block(s) lack moving video");
   }
@@ -307,12 +312,12 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(page.locator("#problems")).containsText(problem);
     assertThat(page.locator("#health")).hasText(badge);
     assertThat(runStatus(1)).contains("problem: " + problem);
-    assertThat(countProblemsInMetrics()).isPositive();
+    assertThat(readMetric("gareplay_problems")).isPositive();
   }
 
-  private double countProblemsInMetrics() {
+  private double readMetric(String name) {
     String metrics = page.request().get(getUrl() + "metrics").text();
-    return Double.parseDouble(metrics.replaceAll("(?s).*\ngareplay_problems (\\S+).*", "$1"));
+    return Double.parseDouble(metrics.replaceAll("(?s).*\n" + name + " (\\S+).*", "$1"));
   }
 
   private String runStatus(int expectedExitCode, String... options) {

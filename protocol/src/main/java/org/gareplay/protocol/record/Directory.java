@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The list of live streams, most important first.
  *
  * @param version increases with each change, also between matches: {@code max(previous + 1, now)}
- * @param matchId random for each match; each restore draws its lower half again. It scopes all names, numbers and keys
+ * @param matchId random for each match; each restore draws its lower half again. It scopes all
+ *     names, numbers and keys
  * @param stoppedIds the archived streams that an operator stopped while {@code streams} was full
  * @param removedId the stream that this version removes from {@code stoppedIds} for good, or 0
  */

@@ -95,7 +95,13 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams, in
                 reader.readInt32("number after a gap", previousNumber + 1, latestNumber)));
       }
       return new Stream(
-          streamId, latestNumber, (flags & ENDED_FLAG) != 0, epochMs, segmentMs, backlogNumber, gaps);
+          streamId,
+          latestNumber,
+          (flags & ENDED_FLAG) != 0,
+          epochMs,
+          segmentMs,
+          backlogNumber,
+          gaps);
     }
 
     private void writeTo(WireWriter writer) {

@@ -180,8 +180,14 @@ class TowerBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false, SKIPPED", "false, true, SKIPPED", "true, false, FULL", "true, true, FULL"})
-  void shouldCountMobileDataAcrossARestoreButNotIntoTheNextMatch(boolean nextMatch, boolean restarted, Outcome expected) {
+  @CsvSource({
+    "false, false, SKIPPED",
+    "false, true, SKIPPED",
+    "true, false, FULL",
+    "true, true, FULL"
+  })
+  void shouldCountMobileDataAcrossARestoreButNotIntoTheNextMatch(
+      boolean nextMatch, boolean restarted, Outcome expected) {
     TestPhone phone = network.enrolMembers(1).get(0);
     DutyLimits limits = new DutyLimits(false, 0, 60_000);
     phone.setDutyLimits(limits);

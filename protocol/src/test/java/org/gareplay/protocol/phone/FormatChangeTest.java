@@ -1,11 +1,11 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.record.SignedRecord;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
@@ -141,7 +141,10 @@ class FormatChangeTest {
         .contains(between.getManifest().segment().number());
   }
 
-  /** Each outage also moves match time by a minute in which no time passes for the phone. A timeline lists seven gaps, so the numbers of an eighth are skipped. */
+  /**
+   * Each outage also moves match time by a minute in which no time passes for the phone. A timeline
+   * lists seven gaps, so the numbers of an eighth are skipped.
+   */
   @ParameterizedTest
   @CsvSource({"2, true, 40", "2, false, 40", "7, false, 60", "8, true, 22000"})
   void shouldSkipWhatWasSavedBetweenMissedJumpsOfMatchTime(

@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
@@ -17,6 +16,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A phone without a tower link starts, and first hears a segment whose deadline has passed. */
@@ -122,7 +122,8 @@ class TimeRelayTest {
 
   @ParameterizedTest
   @CsvSource({"400, 350, FULL", "400, 520, SKIPPED", "400, 730, SKIPPED", "600, 930, SKIPPED"})
-  void shouldNotPlayLateIfRecordsAreAsDelayedAsTheProof(int playoutDelayMs, int delayMs, Outcome expected) {
+  void shouldNotPlayLateIfRecordsAreAsDelayedAsTheProof(
+      int playoutDelayMs, int delayMs, Outcome expected) {
     network.origin.playoutDelayMs = playoutDelayMs;
     Ticket ticket = network.createConfig(0, 1).ticket();
     TestPhone phone = startUncoveredPhone();

@@ -112,9 +112,11 @@ class SignedRecordTest {
   void shouldFitTheLargestTimelineInOneRecord() {
     Timeline.Stream stream =
         createStream(4, Collections.nCopies(Timeline.MAX_GAP_COUNT, new Timeline.Gap(1, 3)));
-    Timeline timeline = new Timeline(9, 2000, Collections.nCopies(Directory.MAX_STREAM_COUNT, stream), 6);
+    Timeline timeline =
+        new Timeline(9, 2000, Collections.nCopies(Directory.MAX_STREAM_COUNT, stream), 6);
 
-    assertThat(SignedRecord.parseRecord(signBody(timeline).getBytes()).getBody()).isEqualTo(timeline);
+    assertThat(SignedRecord.parseRecord(signBody(timeline).getBytes()).getBody())
+        .isEqualTo(timeline);
   }
 
   @ParameterizedTest

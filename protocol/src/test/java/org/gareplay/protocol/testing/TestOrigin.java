@@ -113,7 +113,10 @@ public final class TestOrigin {
     return new Timeline(
         network.getNowUs() / 1000,
         playoutDelayMs,
-        schedules.values().stream().filter(stream -> stream.streamId() != UPLOAD_ID).map(this::addBacklogAndGaps).toList(),
+        schedules.values().stream()
+            .filter(stream -> stream.streamId() != UPLOAD_ID)
+            .map(this::addBacklogAndGaps)
+            .toList(),
         releasedEpoch);
   }
 

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.Failures;
 import org.gareplay.server.transport.HttpService;
@@ -71,7 +72,10 @@ public final class DashboardServer implements AutoCloseable {
               config.staticFiles.add("/org/gareplay/server/dashboard/page");
               config.staticFiles.enableWebjars();
             });
-    Gauge.builder("gareplay.problems", this::countProblems).register(http.getRegistry());
+    Gauge.builder("gareplay.problems", () -> countLines(Health::problems))
+        .register(http.getRegistry());
+    Gauge.builder("gareplay.notices", () -> countLines(Health::notices))
+        .register(http.getRegistry());
     RoutesConfig app = http.getRoutes();
     app.before(
         context ->
@@ -137,9 +141,9 @@ public final class DashboardServer implements AutoCloseable {
   }
 
   /** Returns NaN without a current state, so that no alert rule reads it as healthy. */
-  private double countProblems() {
+  private double countLines(Function<Health, List<String>> getter) {
     DashboardModel.State latest = findCurrentState();
-    return latest == null ? Double.NaN : latest.health().problems().size();
+    return latest == null ? Double.NaN : getter.apply(latest.health()).size();
   }
 
   private DashboardModel.State getState() {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problems what needs an operator's attention: outages, then causes, then symptoms
  * @param outages the problems that leave a sector or the whole venue without live video
+ * @param notices the playback that misses a limit only by one phone's reports. Phones are
+ *     untrusted, so these do not change {@code state}
  * @param playback what the viewers of all streams receive
  * @param playedMbps their mean bitrate of moving video, or null without viewers
  * @param towerLoadShare the busiest sector's load over its capacity
@@ -27,6 +29,7 @@ public record Health(
     State state,
     List<String> problems,
     List<String> outages,
+    List<String> notices,
     List<StreamHealth> streams,
     Playback playback,
     @Nullable Double playedMbps,
@@ -78,6 +81,7 @@ public record Health(
         state,
         Stream.concat(outages.stream(), warnings.stream()).toList(),
         outages,
+        ProblemRules.listNotices(status.listBlocks(), streams),
         streams,
         playback,
         StreamHealth.averagePlayedMbps(streams),

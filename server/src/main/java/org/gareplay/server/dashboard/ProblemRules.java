@@ -114,14 +114,25 @@ final class ProblemRules {
           .forEach(text -> warnings.add("sector " + sector.id() + ": " + text));
     }
     warnings.addAll(listShortages(status.listBlocks()));
-    for (StreamHealth stream : streams) {
-      if (stream.state() == StreamHealth.State.LIVE) {
-        listPlaybackProblems(stream)
-            .forEach(text -> warnings.add("stream " + stream.name() + ": " + text));
-      }
-    }
-    warnings.addAll(listBlockProblems(status.listBlocks()));
+    warnings.addAll(listPlaybackProblems(streams, /* trustsOnePhone= */ false));
+    warnings.addAll(
+        listBlockProblems(
+            status.listBlocks().stream().filter(ProblemRules::hasSeveralFrozenPhones).toList()));
     return warnings;
+  }
+
+  /** Lists the playback that misses a limit only by one phone's reports, which may be false. */
+  static List<String> listNotices(List<RecentActivity.Block> blocks, List<StreamHealth> streams) {
+    List<String> notices = listPlaybackProblems(streams, /* trustsOnePhone= */ true);
+    notices.removeAll(listPlaybackProblems(streams, /* trustsOnePhone= */ false));
+    notices.addAll(
+        listBlockProblems(
+            blocks.stream().filter(block -> !hasSeveralFrozenPhones(block)).toList()));
+    return notices.stream().map(text -> text + " (within the limit without one phone)").toList();
+  }
+
+  private static boolean hasSeveralFrozenPhones(RecentActivity.Block block) {
+    return block.playback().keyOnly() + block.playback().skipped() >= MIN_FROZEN_PHONE_COUNT;
   }
 
   private static List<String> listSectorProblems(Sector sector) {
@@ -185,15 +196,29 @@ final class ProblemRules {
     };
   }
 
-  /** Phones are untrusted, so the report of one does not count against a majority of others. */
-  private static List<String> listPlaybackProblems(StreamHealth stream) {
+  private static List<String> listPlaybackProblems(
+      List<StreamHealth> streams, boolean trustsOnePhone) {
+    List<String> problems = new ArrayList<>();
+    for (StreamHealth stream : streams) {
+      if (stream.state() == StreamHealth.State.LIVE) {
+        listPlaybackProblems(stream, trustsOnePhone)
+            .forEach(text -> problems.add("stream " + stream.name() + ": " + text));
+      }
+    }
+    return problems;
+  }
+
+  /**
+   * Unless {@code trustsOnePhone}, one phone's report does not count against a majority of others.
+   */
+  private static List<String> listPlaybackProblems(StreamHealth stream, boolean trustsOnePhone) {
     Playback playback = stream.playback();
-    boolean hasMajority = stream.viewerCount() > 2;
+    boolean omitsOnePhone = !trustsOnePhone && stream.viewerCount() > 2;
     List<String> problems = new ArrayList<>();
     double frozenCount =
         playback.keyOnly()
             + playback.skipped()
-            - (hasMajority ? stream.worstViewerFrozenCount() : 0);
+            - (omitsOnePhone ? stream.worstViewerFrozenCount() : 0);
     double movingCount = playback.full() + playback.reduced();
     if (movingCount < MIN_STREAM_MOTION_SHARE * (movingCount + frozenCount)) {
       problems.add(
@@ -206,7 +231,7 @@ final class ProblemRules {
     }
     if (Objects.requireNonNullElse(playback.computeShare(playback.unreported()), 0.0)
             > MAX_UNREPORTED_SHARE
-        && (playback.unreported() > 1 || !hasMajority)) {
+        && (playback.unreported() > 1 || !omitsOnePhone)) {
       problems.add(
           String.format(Locale.ROOT, "%.0f viewer(s) report no playback", playback.unreported()));
     }
@@ -218,10 +243,6 @@ final class ProblemRules {
     List<RecentActivity.Block> frozenBlocks =
         blocks.stream()
             .filter(block -> getMotionShare(block) < MIN_BLOCK_MOTION_SHARE)
-            .filter(
-                block ->
-                    block.playback().keyOnly() + block.playback().skipped()
-                        >= MIN_FROZEN_PHONE_COUNT)
             .sorted(Comparator.comparingDouble(ProblemRules::getMotionShare))
             .toList();
     if (!frozenBlocks.isEmpty()) {

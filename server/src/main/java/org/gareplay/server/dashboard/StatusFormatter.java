@@ -21,7 +21,7 @@ public final class StatusFormatter {
     return document.setAll(Json.MAPPER.<ObjectNode>valueToTree(health)).toPrettyString();
   }
 
-  /** Returns one line for each server, stream and problem. */
+  /** Returns one line for each server, stream, problem and notice. */
   public static String formatText(DeploymentStatus status, Health health) {
     List<String> lines = new ArrayList<>();
     status
@@ -33,6 +33,7 @@ public final class StatusFormatter {
         .forEach(edge -> lines.add(formatNode("edge", edge, StatusFormatter::describeEdge)));
     health.streams().forEach(stream -> lines.add(describeStream(stream)));
     health.problems().forEach(problem -> lines.add("problem: " + problem));
+    health.notices().forEach(notice -> lines.add("notice: " + notice));
     return String.join("\n", lines);
   }
 

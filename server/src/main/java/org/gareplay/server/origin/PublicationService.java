@@ -161,7 +161,13 @@ final class PublicationService {
         SegmentSlot slot = latest.slot();
         streams.add(
             new Timeline.Stream(
-                entry.streamId(), slot.number(), latest.last(), slot.epochMs(), slot.segmentMs(), findBacklogNumber(index, latest), index.listGaps()));
+                entry.streamId(),
+                slot.number(),
+                latest.last(),
+                slot.epochMs(),
+                slot.segmentMs(),
+                findBacklogNumber(index, latest),
+                index.listGaps()));
       }
     }
     return new Timeline(

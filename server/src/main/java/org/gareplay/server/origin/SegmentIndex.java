@@ -1,15 +1,15 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.protocol.record.Timeline;
-import java.util.Deque;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,8 @@ final class SegmentIndex {
       formatsByFirstIndex.put(count, segment.format());
     }
     if (latest != null
-        && segment.slot().number() - latestNumber > Timeline.MIN_GAP_MS / latest.slot().segmentMs()) {
+        && segment.slot().number() - latestNumber
+            > Timeline.MIN_GAP_MS / latest.slot().segmentMs()) {
       if (gaps.size() == Timeline.MAX_GAP_COUNT) {
         gaps.removeFirst();
       }

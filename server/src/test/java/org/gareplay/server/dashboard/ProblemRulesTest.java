@@ -43,22 +43,24 @@ class ProblemRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "9, 1, 1, 0, 0", // One phone skips everything.
-    "37, 3, 3, 0, 0", // It has saved up its reports.
-    "99, 1.5, 1, 0, 0", // The others skip half a percent.
-    "9, 0, 0, 1, 0", // One phone reports nothing.
-    "8, 2, 1, 0, 1",
-    "9.5, 0.5, 0.05, 0, 1",
-    "8, 0, 0, 2, 1",
-    "1, 1, 1, 0, 1", // No majority contradicts it.
-    "0, 0, 0, 1, 1"
+    "9, 1, 1, 0, 0, 1", // One phone skips everything.
+    "37, 3, 3, 0, 0, 1", // It has saved up its reports.
+    "99, 1.5, 1, 0, 0, 1", // The others skip half a percent.
+    "9, 0, 0, 1, 0, 1", // One phone reports nothing.
+    "199, 1, 1, 0, 0, 0", // It is under 1 % of the viewers.
+    "8, 2, 1, 0, 1, 0",
+    "9.5, 0.5, 0.05, 0, 1, 0",
+    "8, 0, 0, 2, 1, 0",
+    "1, 1, 1, 0, 1, 0", // No majority contradicts it.
+    "0, 0, 0, 1, 1, 0"
   })
   void shouldWarnOfAStreamOnlyOnTheReportsOfSeveralPhones(
       double full,
       double skipped,
       double worstViewerFrozenCount,
       double unreported,
-      int expectedCount) {
+      int expectedCount,
+      int expectedNoticeCount) {
     Playback playback = new Playback(full, 0, 0, skipped, unreported);
     StreamHealth stream =
         new StreamHealth(
@@ -74,6 +76,7 @@ class ProblemRulesTest {
             ProblemRules.listWarnings(
                 new DeploymentStatus(List.of(), List.of()), List.of(), List.of(stream)))
         .hasSize(expectedCount);
+    assertThat(ProblemRules.listNotices(List.of(), List.of(stream))).hasSize(expectedNoticeCount);
   }
 
   @ParameterizedTest

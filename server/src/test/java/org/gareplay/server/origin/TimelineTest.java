@@ -1,6 +1,5 @@
 package org.gareplay.server.origin;
 
-import org.gareplay.media.StreamFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
@@ -39,7 +39,8 @@ class TimelineTest extends ShortSegmentFixture {
   void shouldListTheNewestGapsAlsoAfterARestart() {
     StreamFormat shortFormat = cluster.format;
     for (int count = 0; count <= Timeline.MAX_GAP_COUNT; count++) {
-      for (StreamFormat format : List.of(new StreamFormat(400, 2000, shortFormat.renditionKbps()), shortFormat)) {
+      for (StreamFormat format :
+          List.of(new StreamFormat(400, 2000, shortFormat.renditionKbps()), shortFormat)) {
         cluster.crashNode(PUBLISHER);
         cluster.format = format;
         cluster.startNode(PUBLISHER);
@@ -48,7 +49,9 @@ class TimelineTest extends ShortSegmentFixture {
     }
     List<Timeline.Gap> expected =
         cluster.acknowledged.stream()
-            .map(manifest -> new Timeline.Gap(manifest.previousNumber(), manifest.segment().number()))
+            .map(
+                manifest ->
+                    new Timeline.Gap(manifest.previousNumber(), manifest.segment().number()))
             .filter(gap -> gap.nextNumber() - gap.previousNumber() > 1000)
             .skip(1)
             .toList();
@@ -58,12 +61,15 @@ class TimelineTest extends ShortSegmentFixture {
     }
     cluster.advanceMs(5000);
 
-    assertThat(getLatestTimeline().streams().get(0).gaps()).hasSize(Timeline.MAX_GAP_COUNT).isEqualTo(expected);
+    assertThat(getLatestTimeline().streams().get(0).gaps())
+        .hasSize(Timeline.MAX_GAP_COUNT)
+        .isEqualTo(expected);
   }
 
   @Test
   void shouldNameABacklogUntilItsDeadlinesHavePassed() {
-    assertThat(getLatestTimeline().streams().get(0).backlogNumber()).isEqualTo(Timeline.Stream.NO_BACKLOG);
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber())
+        .isEqualTo(Timeline.Stream.NO_BACKLOG);
     cluster.setIsolated(PUBLISHER, true);
     int firstIndex = cluster.acknowledged.size();
     cluster.advanceMs(6000);
@@ -73,7 +79,8 @@ class TimelineTest extends ShortSegmentFixture {
     assertThat(getLatestTimeline().streams().get(0).backlogNumber())
         .isEqualTo(cluster.acknowledged.get(firstIndex).segment().number());
     cluster.advanceMs(3000);
-    assertThat(getLatestTimeline().streams().get(0).backlogNumber()).isEqualTo(Timeline.Stream.NO_BACKLOG);
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber())
+        .isEqualTo(Timeline.Stream.NO_BACKLOG);
   }
 
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package org.gareplay.protocol.phone.link;
 
-import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.phone.ChecksummedEntry;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -21,7 +21,10 @@ public final class DutyBudget {
   private DutyLimits limits = DutyLimits.DEFAULT;
   private long mobileBytes;
 
-  /** The mobile data until the last {@link #saveIfDue}, which counts only in the match {@link #earlierMatchId}. */
+  /**
+   * The mobile data until the last {@link #saveIfDue}, which counts only in the match {@link
+   * #earlierMatchId}.
+   */
   private long earlierBytes;
 
   private long earlierMatchId;

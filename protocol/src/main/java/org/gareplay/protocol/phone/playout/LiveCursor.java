@@ -138,8 +138,8 @@ final class LiveCursor {
    *
    * @param informedAtUs when the phone learned the time, or {@link Times#FOREVER_US} while it does
    *     not know it
-   * @param reportedFromUs what had been published and had expired by then gets no outcome,
-   *     unless an earlier number has had one
+   * @param reportedFromUs what had been published and had expired by then gets no outcome, unless
+   *     an earlier number has had one
    */
   void advance(long informedAtUs, long reportedFromUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
@@ -225,7 +225,8 @@ final class LiveCursor {
     PlayedSegment played = null;
     if (manifest != null
         && clock.isConfirmed()
-        && !clock.mayHavePassed(timer.getNowUs() + DEADLINE_MARGIN_US - MAX_LATENESS_US, manifest.deadlineMs())
+        && !clock.mayHavePassed(
+            timer.getNowUs() + DEADLINE_MARGIN_US - MAX_LATENESS_US, manifest.deadlineMs())
         && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
       boolean decodable = manifest.keyFrame() || referenceRendition != NO_RENDITION;
       // Until the deadline, only the selected rendition ends the wait.

@@ -77,8 +77,9 @@ function showServers({ origins, edges, emulation }) {
   });
 }
 
-function showHealth(state, problems, outages) {
+function showHealth(state, problems, outages, notices = []) {
   const rows = problems.map((text) => ({ text, className: outages.includes(text) ? 'skipped' : 'key_only' }));
+  rows.push(...notices.map((text) => ({ text, className: 'neutral' })));
   updateList(getElement('problems'), rows, ({ text, className }) => createElement('li', className, text));
   const [textContent, color] = HEALTH_BADGES[state];
   Object.assign(getElement('health'), { className: `badge ${color}`, textContent });
@@ -111,7 +112,7 @@ function showState(state) {
   const outages = [...(state.emulation?.failures ?? []), ...state.health.outages];
   const problems = [...new Set([...outages, ...state.health.problems, ...contentProblems])];
   // The server's assessment does not cover the emulator, or this page's own requests.
-  showHealth(problems.length > 0 && state.health.state !== 'DOWN' ? 'DEGRADED' : state.health.state, problems, outages);
+  showHealth(problems.length > 0 && state.health.state !== 'DOWN' ? 'DEGRADED' : state.health.state, problems, outages, state.health.notices);
 }
 
 function showFailure(error) {
