@@ -94,6 +94,31 @@ class RestartPlayoutTest {
     assertThat(phone.playouts.get(0).timeUs()).isGreaterThan(edgesReturnUs);
   }
 
+  /** Its old timeline shows nothing of what has been published, and has expired, since its start. */
+  @ParameterizedTest
+  @ValueSource(ints = {-300, -100, 0, 50, 200})
+  void shouldSkipNothingLateIfItLearnsTheTimeJustBeforeANewTimeline(int offsetMs) {
+    startStream(2000);
+    stopEdgesAndPhone(20);
+    phone.restartNode();
+    phone.playouts.clear();
+    phone.receiveFilter = frame -> false;
+    phone.subscribeStream("live");
+    oldRecords.forEach(phone::receiveRecord);
+    publishSegments(8);
+    Manifest manifest = origin.captureSegment().getManifest();
+    deadlinesUs.put(manifest.segment().number(), 1000 * manifest.deadlineMs());
+    network.runFor(SEGMENT_US + 1000L * offsetMs);
+
+    phone.receiveTowerMessage(
+        0, new DownlinkMessage.TimeReply(phone.getLocalUs(), network.getNowUs(), FeedState.FRESH).toBytes());
+    network.runFor(SECOND_US / 3);
+    phone.receiveTimeline();
+    network.runFor(3 * SECOND_US);
+
+    assertThat(phone.playouts).isNotEmpty().allMatch(this::isOnTime);
+  }
+
   @Test
   void shouldSkipEveryWatchedSegmentAfterReboot() {
     startStream(2000);

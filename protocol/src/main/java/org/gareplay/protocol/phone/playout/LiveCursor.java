@@ -127,6 +127,12 @@ final class LiveCursor {
         || schedule.getKnownAtMs() > timeMs;
   }
 
+  /** Returns whether a watched number is past its deadline, and no record shows it as published. */
+  boolean hasExpiredUnpublishedNumber() {
+    int number = Math.max(findFirstNumber(), schedule.getLatestNumber() + 1);
+    return schedule.hasGrid() && isExpiredAt(number, timer.getNowUs());
+  }
+
   boolean isNeeded(SegmentId segment) {
     return segment.streamId() == stream.streamId()
         && segment.number() >= nextNumber

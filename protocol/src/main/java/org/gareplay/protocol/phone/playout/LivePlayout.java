@@ -48,6 +48,9 @@ public final class LivePlayout {
   private long informedAtUs = Times.FOREVER_US;
   private long clockOffsetUs;
 
+  /** Until then, a phone that has just learned the time waits for a current timeline. */
+  private long timelineDueUs = Times.FOREVER_US;
+
   /** What had been published and had expired by this time gets no outcome. */
   private long reportedFromUs = Times.FOREVER_US;
 
@@ -119,6 +122,7 @@ public final class LivePlayout {
       resumeNumbers.clear();
       informedAtUs = Times.FOREVER_US;
       reportedFromUs = Times.FOREVER_US;
+      timelineDueUs = Times.FOREVER_US;
       jumped = false;
       watchedSinceUs = timer.getNowUs() - 1000L * directory.playoutDelayMs();
     }
@@ -204,10 +208,19 @@ public final class LivePlayout {
     clockOffsetUs = offsetUs;
     long timelineMs = records.getTimeline().timeMs();
     jumped &= nowUs + offsetUs - 1000 * timelineMs > MIN_JUMP_US;
-    if (!jumped && (cursor != null || timelineMs > 0)) {
+    if (!jumped && (cursor != null || timelineMs > 0) && !isAwaitingTimeline(nowUs)) {
       informedAtUs = Math.min(informedAtUs, nowUs);
       reportedFromUs = Math.min(reportedFromUs, nowUs);
     }
+  }
+
+  /** By an old timeline, the phone would skip late what had expired before it knew the time. */
+  private boolean isAwaitingTimeline(long nowUs) {
+    timelineDueUs = Math.min(timelineDueUs, nowUs + 1000L * records.getDirectory().playoutDelayMs() / 4);
+    return reportedFromUs == Times.FOREVER_US
+        && cursor != null
+        && cursor.hasExpiredUnpublishedNumber()
+        && !timer.pollDeadline(timelineDueUs);
   }
 
   private void reportOutcome(PlayedSegment played) {
