@@ -7,6 +7,7 @@ import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -239,6 +240,47 @@ class FormatChangeTest {
     phone.getNode().onTimer(phone.getLocalUs());
 
     assertThat(phone.playouts.size()).isBetween(latestNumber, latestNumber + 1);
+  }
+
+  @Test
+  void shouldSkipNoFutureNumberByTheManifestOfAnEarlierFormat() {
+    network.enrolViewers(5);
+    TestSegment old = network.streamSegments(20).get(0);
+    selectSegmentDuration(200);
+    origin.restartCamera();
+    network.streamSegments(5);
+    origin.running = false;
+    network.edges.forEach(TestEdge::restartNode);
+    origin.publishDirectory(false);
+    TestPhone phone = network.addMember();
+    phone.receiveFilter = frame -> false;
+    network.runFor(TestNetwork.SECOND_US);
+    phone.receiveRecord(old.record());
+    network.runFor(4 * TestNetwork.SECOND_US);
+
+    origin.running = true;
+    phone.receiveFilter = frame -> true;
+    origin.restartCamera();
+    network.streamSegments(30);
+
+    assertThat(phone.listOutcomes()).contains(Outcome.FULL);
+  }
+
+  @Test
+  void shouldSkipWhatItStillAwaitedWhenMatchTimeJumped() {
+    origin.playoutDelayMs = 30_000;
+    origin.publishDirectory(false);
+    TestPhone phone = network.enrolMembers(1).get(0);
+    network.streamSegments(2);
+    phone.running = false;
+    List<TestSegment> missed = List.of(origin.captureSegment(), origin.captureSegment());
+    network.runFor(120 * TestNetwork.SECOND_US);
+    phone.advanceLocalClock(-115 * TestNetwork.SECOND_US);
+    phone.running = true;
+    origin.endOutage();
+    network.streamSegments(20);
+
+    assertOutcomesFor(phone, missed);
   }
 
   /** The phone has skipped for {@code lostMinutes} more than the servers know to have passed. */

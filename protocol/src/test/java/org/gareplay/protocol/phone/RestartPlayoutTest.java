@@ -94,7 +94,9 @@ class RestartPlayoutTest {
     assertThat(phone.playouts.get(0).timeUs()).isGreaterThan(edgesReturnUs);
   }
 
-  /** Its old timeline shows nothing of what has been published, and has expired, since its start. */
+  /**
+   * Its old timeline shows nothing of what has been published, and has expired, since its start.
+   */
   @ParameterizedTest
   @ValueSource(ints = {-300, -100, 0, 50, 200})
   void shouldSkipNothingLateIfItLearnsTheTimeJustBeforeANewTimeline(int offsetMs) {
@@ -111,7 +113,9 @@ class RestartPlayoutTest {
     network.runFor(SEGMENT_US + 1000L * offsetMs);
 
     phone.receiveTowerMessage(
-        0, new DownlinkMessage.TimeReply(phone.getLocalUs(), network.getNowUs(), FeedState.FRESH).toBytes());
+        0,
+        new DownlinkMessage.TimeReply(phone.getLocalUs(), network.getNowUs(), FeedState.FRESH)
+            .toBytes());
     network.runFor(SECOND_US / 3);
     phone.receiveTimeline();
     network.runFor(3 * SECOND_US);

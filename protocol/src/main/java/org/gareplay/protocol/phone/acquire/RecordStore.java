@@ -120,6 +120,11 @@ public final class RecordStore {
     return directory;
   }
 
+  /** Returns the match time at which the directory was signed, or 0 without a valid one. */
+  public long getDirectorySignedAtMs() {
+    return directoryRecord == null ? 0 : directoryRecord.getSignedAtMs();
+  }
+
   public Timeline getTimeline() {
     return timelineRecord == null ? Timeline.EMPTY : (Timeline) timelineRecord.getBody();
   }

@@ -46,6 +46,9 @@ final class LiveCursor {
 
   private boolean started;
 
+  /** Whether {@link #nextNumber} was chosen with knowledge of the time and the schedule. */
+  private boolean positioned;
+
   /** From this number on, a segment gets an outcome even if it looks expired. */
   private int firstReportedNumber = Integer.MAX_VALUE;
 
@@ -101,10 +104,20 @@ final class LiveCursor {
   }
 
   void onManifest(Manifest manifest) {
+    long publishedAtMs = manifest.deadlineMs() - getPlayoutDelayMs();
+    // A segment from before the directory may have another duration, and so gives no schedule.
     if (manifest.segment().streamId() == stream.streamId()
-        && checkJumpTime(
-            manifest.segment().number(), manifest.deadlineMs() - getPlayoutDelayMs())) {
+        && (schedule.hasGrid() || publishedAtMs >= records.getDirectorySignedAtMs())
+        && checkJumpTime(manifest.segment().number(), publishedAtMs)) {
       schedule.addManifest(manifest, stream.format().segmentMs(), getPlayoutDelayMs());
+    }
+  }
+
+  /** Keeps the first number, which a jump of match time or of the numbers would otherwise move. */
+  void retainPosition() {
+    if (positioned && !started) {
+      started = true;
+      firstReportedNumber = Math.min(firstReportedNumber, nextNumber);
     }
   }
 
@@ -113,10 +126,12 @@ final class LiveCursor {
    * may have resumed behind this clock, and skips on the new schedule would then cost later video.
    */
   private boolean checkJumpTime(int number, long timeMs) {
-    if (schedule.followsReservedNumbers(number, timeMs)
-        && clock.getEarliestTimeUs(timer.getNowUs()) / 1000 > timeMs + getPlayoutDelayMs() / 2) {
-      clock.requestRoundTrip();
-      return false;
+    if (schedule.followsReservedNumbers(number, timeMs)) {
+      if (clock.getEarliestTimeUs(timer.getNowUs()) / 1000 > timeMs + getPlayoutDelayMs() / 2) {
+        clock.requestRoundTrip();
+        return false;
+      }
+      retainPosition();
     }
     return true;
   }
@@ -150,6 +165,7 @@ final class LiveCursor {
   void advance(long informedAtUs, long reportedFromUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
     if (informedAtUs != Times.FOREVER_US) {
+      positioned = schedule.hasGrid();
       minSkipUs = findMinSkipUs(informedAtUs);
       Timeline.Stream progress = records.getTimeline().findStream(stream.streamId());
       if (progress != null) {

@@ -204,6 +204,9 @@ public final class LivePlayout {
     if (informedAtUs != Times.FOREVER_US && offsetUs - clockOffsetUs > MIN_JUMP_US) {
       informedAtUs = Times.FOREVER_US;
       jumped = true;
+      if (cursor != null) {
+        cursor.retainPosition();
+      }
     }
     clockOffsetUs = offsetUs;
     long timelineMs = records.getTimeline().timeMs();
@@ -216,7 +219,8 @@ public final class LivePlayout {
 
   /** By an old timeline, the phone would skip late what had expired before it knew the time. */
   private boolean isAwaitingTimeline(long nowUs) {
-    timelineDueUs = Math.min(timelineDueUs, nowUs + 1000L * records.getDirectory().playoutDelayMs() / 4);
+    timelineDueUs =
+        Math.min(timelineDueUs, nowUs + 1000L * records.getDirectory().playoutDelayMs() / 4);
     return reportedFromUs == Times.FOREVER_US
         && cursor != null
         && cursor.hasExpiredUnpublishedNumber()

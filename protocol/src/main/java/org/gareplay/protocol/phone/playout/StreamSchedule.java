@@ -59,8 +59,9 @@ final class StreamSchedule {
     }
     if (number >= latestNumber
         && (grid == null || !gridSigned || publishedAtMs < grid.getScheduledEndMs(number))) {
-      // After reserved numbers, the directory with the longer duration may still be missing.
-      int intervalMs = followsGap ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
+      // The directory with a longer duration may still be missing.
+      int intervalMs =
+          followsGap || !gridSigned ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
       long epochMs = manifest.capturedAtMs() - (number + 1L) * intervalMs;
       grid = new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs);
     }
