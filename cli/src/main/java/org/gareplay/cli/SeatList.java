@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.gareplay.protocol.venue.Seat;
 
@@ -41,16 +42,19 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
     if (!planned && !sheet.hasColumn("row")) {
       rejectRowLikeColumns(sheet);
     }
+    Function<Spreadsheet.Row, Seat> parser =
+        row ->
+            new Seat(
+                Seat.parseIndex(blockColumn + " must be", row.getCell(blockColumn), blockCount),
+                planned ? 0 : Seat.parseRow(row.getCell("row")),
+                Seat.parseIndex(
+                    seatColumn + " must be", row.getCell(seatColumn), Seat.SEATS_PER_ROW));
+    sheet.checkTitles(parser::apply);
     List<Seat> seats = new ArrayList<>();
     Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
     sheet.forEachRow(
         row -> {
-          Seat seat =
-              new Seat(
-                  Seat.parseIndex(blockColumn + " must be", row.getCell(blockColumn), blockCount),
-                  planned ? 0 : Seat.parseRow(row.getCell("row")),
-                  Seat.parseIndex(
-                      seatColumn + " must be", row.getCell(seatColumn), Seat.SEATS_PER_ROW));
+          Seat seat = parser.apply(row);
           seats.add(seat);
           Integer earlierNumber =
               rowNumbersByPhoneId.putIfAbsent(seat.getSeasonPhoneId(), row.number());

@@ -157,6 +157,23 @@ record Spreadsheet(
     }
   }
 
+  /**
+   * Rejects a title that is a data row, as after sorting the header with the rows.
+   *
+   * @param parser throws {@link IllegalArgumentException} unless its row is valid data
+   */
+  void checkTitles(Consumer<Row> parser) {
+    for (int index = 0; index < headerIndex; index++) {
+      try {
+        parser.accept(new Row(index + 1, listColumnNames(), rows.get(index)));
+      } catch (IllegalArgumentException notData) {
+        continue;
+      }
+      throw new IllegalArgumentException(
+          "row %d: data precedes the column names in row %d".formatted(index + 1, headerIndex + 1));
+    }
+  }
+
   /** Visits the rows that are not blank, and adds the row number to the message of an error. */
   void forEachRow(Consumer<Row> visitor) {
     List<Row> dataRows = listDataRows();

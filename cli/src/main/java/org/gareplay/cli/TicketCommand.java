@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.venue.Seat;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.api.TicketRoutes;
 import org.gareplay.server.storage.StagedPath;
@@ -111,6 +112,8 @@ final class TicketCommand {
         file,
         SeatList.TOKEN_COLUMN + "|" + SeatList.SEAT_COLUMN_PATTERN,
         sheet -> {
+          sheet.checkColumns(List.of(), List.of(SeatList.TOKEN_COLUMN), List.of());
+          sheet.checkTitles(row -> Ticket.parseToken(row.getCell(SeatList.TOKEN_COLUMN)));
           List<String> labels = new ArrayList<>();
           List<String> tokens = new ArrayList<>();
           sheet.forEachRow(

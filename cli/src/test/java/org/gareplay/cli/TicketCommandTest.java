@@ -210,7 +210,9 @@ class TicketCommandTest {
         "block,row,seat\n0,A,1\n0,,2\n",
         "Block,Row No.,Seat\n0,B,1\n",
         "block,seat_row,seat\n0,B,1\n",
-        "block,row,seat,venue_block\n0,B,1,0\n"
+        "block,row,seat,venue_block\n0,B,1,0\n",
+        "Adams,0,1\nName,Block,Seat\nYoung,0,2\n",
+        "block,seat,token,token\n0,1,a,b\n"
       })
   void shouldRefuseASeatListWhoseColumnsAreUnclear(String seats) throws Exception {
     TestDeployment.Result result =
@@ -236,6 +238,18 @@ class TicketCommandTest {
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.error()).contains("must be named row");
     assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void shouldRefuseATokenAboveTheHeader() throws Exception {
+    String list = "Adams,%s\nName,Token\nYoung,%s\n";
+    Object[] tokens = issueTokens(SEATS, "ticket", "issue").toArray();
+
+    TestDeployment.Result result =
+        deployment.runCommand("ticket", "revoke", "--seats", writeFile(list.formatted(tokens)));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).contains("row 1: data precedes the column names in row 2");
   }
 
   @Test
