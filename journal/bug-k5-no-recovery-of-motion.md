@@ -19,9 +19,7 @@ Misses were traced with the requests that each phone sent, who heard them, and t
   On seven seeds of a nine-block extract of 296, the mean rose from 0.984 to 0.996 in a build with most of them. Its 66 phones make one seed noisy: the worst had 0.987.
   The remaining misses are mostly phones whose requests nobody hears while no slot is free.
 - **Campaign:** Of 63 unseen seeds from 960,001 with at most 330 phones, 62 recovered. None broke integrity, playout or durability, collapsed the tower or left idle load; one phone per cluster decoded real bytes.
-- **Open:** Seed 960305 reaches 0.980, for another cause. Its phones start at 20 s, half of a block walks away, and a replay lowers the rendition before any load has failed.
-  When the replay ends, live video returns from 1.6 to 4 Mbit/s at once. Up to 15 of 196 phones miss each of three segments until the margin falls. No fix was tried.
-  Expected to fail: `EnvelopeTest.venueWithScatteredBlockRecovers`.
+  The other, 960305, had [another cause](bug-failed-load-ignored-after-start.md).
 - **Failed attempts:** Heads that broadcast what a phone without a slot asks the edge for lowered the motion from 0.975 to 0.965 when a channel lost half of its capacity, and failed `RenditionSimulationTest`.
   Without doubled redundancy, the extract fell to 0.98. Counting more of the misses in the rate controller changed nothing measurable.
 - **Test:** `EnvelopeTest` requires recovery on all six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`,

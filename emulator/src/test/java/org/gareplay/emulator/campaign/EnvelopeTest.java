@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -41,9 +40,8 @@ class EnvelopeTest {
     assertThat(result.failures().keySet()).as(result.formatLine()).isEmpty();
   }
 
+  /** Half of a block walks away, and the top rendition fails right after a cold start. */
   @Test
-  @ExpectedToFail(
-      "After a replay, live video returns to a rendition that a tenth of a block misses")
   void venueWithScatteredBlockRecovers() throws IOException {
     SeedResult result = runSeed(960305);
 

@@ -13,10 +13,11 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param peakKbps the highest load that phones may still be reporting on, seen at {@code peakAtUs};
  *     until a new plan is measured, the limit of the previous one
  * @param failedAtUs when a load last failed
+ * @param startedAtUs when the zone was first measured; 0 before that
  */
 public record RateController(
-    double kbps, double margin, double pressure, double peakKbps, long peakAtUs, long failedAtUs) {
-  static final RateController UNMEASURED = new RateController(0, 1, 0, 0, 0, 0);
+    double kbps, double margin, double pressure, double peakKbps, long peakAtUs, long failedAtUs, long startedAtUs) {
+  static final RateController UNMEASURED = new RateController(0, 1, 0, 0, 0, 0, 0);
 
   /** The time constant of the pressure, and of the limit while it rises. It falls at once. */
   private static final double SMOOTHING_US = 2_000_000;
@@ -33,6 +34,9 @@ public record RateController(
   /** From the start of a group of pictures to the report of its last outcome. */
   private static final long REPORT_LAG_US = 5_000_000;
 
+  /** A load below this share of the goodput does not explain distress after a cold start. */
+  private static final double MIN_STARTING_LOAD_SHARE = 0.6;
+
   /**
    * Returns the next state.
    *
@@ -43,17 +47,21 @@ public record RateController(
   RateController advance(
       long nowUs, long elapsedUs, double goodputKbps, double distress, double loadKbps) {
     if (kbps == 0) {
-      // Phones still report on the time before the measurement, which is no load's fault. At a
-      // cold start, the top-ups of that time also fill the tower's queues for as long again.
-      long settledAtUs = nowUs + (peakAtUs == 0 ? REPORT_LAG_US : 0);
-      return new RateController(
-          margin * goodputKbps, margin, 0, Float.MAX_VALUE, settledAtUs, failedAtUs);
+      // Phones still report on the previous plan, which is no load's fault.
+      return startedAtUs == 0
+          ? new RateController(goodputKbps, margin, 0, loadKbps, nowUs, failedAtUs, nowUs)
+          : new RateController(
+              margin * goodputKbps, margin, 0, Float.MAX_VALUE, nowUs, failedAtUs, startedAtUs);
     }
     boolean newPeak = loadKbps >= peakKbps || nowUs - peakAtUs > REPORT_LAG_US;
     double failedKbps = newPeak ? loadKbps : peakKbps;
     double gain = Math.min(1, elapsedUs / SMOOTHING_US);
     double nextPressure = pressure + gain * (Math.min(MAX_PRESSURE, distress) - pressure);
-    boolean failed = nextPressure > 1 && failedKbps > 0;
+    // After a cold start, phones report on the time without heads. The top-ups of that time fill
+    // the tower's queues for as long again, so only a load near the goodput is at fault then.
+    boolean starting =
+        nowUs - startedAtUs < (failedKbps < MIN_STARTING_LOAD_SHARE * goodputKbps ? 2 : 1) * REPORT_LAG_US;
+    boolean failed = nextPressure > 1 && failedKbps > 0 && !starting;
     // If a fall of the goodput explains the pressure, this leaves the margin whole.
     double nextMargin =
         failed
@@ -67,17 +75,18 @@ public record RateController(
         nextPressure > 1 ? 0 : nextPressure,
         failedKbps,
         newPeak ? nowUs : peakAtUs,
-        failed ? nowUs : failedAtUs);
+        failed ? nowUs : failedAtUs,
+ startedAtUs);
   }
 
   /** Returns the state for a new plan. The margin stays, because it describes the phones. */
   RateController forgetGoodput() {
-    return new RateController(0, margin, 0, kbps > 0 ? kbps : peakKbps, peakAtUs, failedAtUs);
+    return new RateController(0, margin, 0, kbps > 0 ? kbps : peakKbps, peakAtUs, failedAtUs, startedAtUs);
   }
 
   /** Returns the state with {@code factor} of the limit, from which it rises as usual. */
   RateController scaleLimit(double factor) {
-    return new RateController(factor * kbps, margin, pressure, peakKbps, peakAtUs, failedAtUs);
+    return new RateController(factor * kbps, margin, pressure, peakKbps, peakAtUs, failedAtUs, startedAtUs);
   }
 
   /** Returns the limit. That of an unmeasured plan is assumed, but never above the last one. */
@@ -92,6 +101,7 @@ public record RateController(
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readInt64(),
+        reader.readInt64(),
         reader.readInt64());
   }
 
@@ -102,6 +112,7 @@ public record RateController(
         .writeFloat32(pressure)
         .writeFloat32(peakKbps)
         .writeInt64(peakAtUs)
-        .writeInt64(failedAtUs);
+        .writeInt64(failedAtUs)
+        .writeInt64(startedAtUs);
   }
 }

@@ -89,6 +89,17 @@ class RateControlTest {
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
   }
 
+  /** For 5 s, phones report on the time without heads. On a roomy channel, that takes 10 s. */
+  @ParameterizedTest
+  @CsvSource({"0.34, 3200", "0.9, 4000"})
+  void shouldStepDownSoonAfterColdStartOnlyNearGoodput(double share, int expectedKbps) {
+    SyntheticVenue starting = new SyntheticVenue(TestMaps.createGrid(BLOCK_COUNT, 5, 7));
+    starting.setMisses(share);
+
+    assertThat(starting.runFor(5 * SECOND_US)).endsWith(TOP_KBPS);
+    assertThat(starting.runFor(4 * SECOND_US)).endsWith(expectedKbps);
+  }
+
   /** Ten of 100 phones receive everything, but report and request what weak ones do. */
   @Test
   @ExpectedToFail("The same reports from weak phones must lower the rendition")
