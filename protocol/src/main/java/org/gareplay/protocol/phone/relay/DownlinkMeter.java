@@ -25,6 +25,10 @@ final class DownlinkMeter {
   private int kbps;
   private int confirmedKbps;
   private long sampledAtUs;
+
+  /** The long pauses since then. They do not count, or a returning head would be flooded. */
+  private long idleUs;
+
   private long burstEdgeTimeUs;
   private long startedAtUs;
   private long endedAtUs;
@@ -46,11 +50,15 @@ final class DownlinkMeter {
         confirmedKbps = Math.max(confirmedKbps, kbps);
       }
       sampledAtUs = nowUs;
+      idleUs = 0;
       samplesKbps.addLast(sampleKbps);
       if (samplesKbps.size() > SAMPLE_COUNT) {
         samplesKbps.removeFirst();
       }
       kbps = samplesKbps.stream().sorted().skip(samplesKbps.size() / 2).findFirst().orElse(0);
+    }
+    if (nowUs - Math.max(startedAtUs, sampledAtUs) > DOUBLING_US) {
+      idleUs += nowUs - Math.max(startedAtUs, sampledAtUs);
     }
     burstEdgeTimeUs = stripe.edgeTimeUs();
     startedAtUs = nowUs;
@@ -59,7 +67,7 @@ final class DownlinkMeter {
 
   /** Returns the rate, or 0 if it is unknown. */
   int getKbps() {
-    double doublingCount = Math.max(0, (double) (startedAtUs - sampledAtUs) / DOUBLING_US - 1);
+    double doublingCount = Math.max(0, (double) (startedAtUs - sampledAtUs - idleUs) / DOUBLING_US - 1);
     double limitKbps =
         confirmedKbps == 0
             ? 0xffff

@@ -32,6 +32,17 @@ class DownlinkMeterTest {
     assertThat(meter.getKbps()).isBetween(220, 400);
   }
 
+  @Test
+  void shouldKeepRateAcrossPauseWithoutVideo() {
+    receiveBursts(10, 20);
+    receiveBursts(1, 1);
+    nowUs += 60_000_000;
+
+    receiveBursts(2, 1);
+
+    assertThat(meter.getKbps()).isBetween(180, 220);
+  }
+
   /** Receives one burst per second, of stripes of 1,000 bytes that arrive at 200 kbit/s. */
   private void receiveBursts(int burstCount, int stripeCount) {
     for (int burst = 0; burst < burstCount; burst++) {
