@@ -20,26 +20,29 @@
 | Slots follow phone counts, so three small blocks shared 4.5 in seed 90817. One had a single head of 1.15 Mbit/s for 71 Mbit. | A slow recovery raises its block's weight. Further heads use the edge's free slots, and a measured faster phone takes over. |
 | Saved video filled the booked downlink, and records are not booked. The queue grew to 900 ms, and live video was late. | Behind a queue of 150 ms, saved video books 1.3 times its size. |
 | A cluster could lose the one head that had a slot. It then reported no limit, and got the top rendition. | Surplus heads without a slot go first, and the last known rate stays. |
+| The last slot served one recovering phone at a time, and heads spent their own downlinks on direct downloads. | A further head takes that slot, and a slow block's heads download only stripes, for up to 30 s. |
+| Further heads came 3 s late, when phones first asked the tower. | The requested backlog starts them at once. |
+| A returning head's measured rate had doubled throughout its pause, to 65 Mbit/s. Saved video queued 3 s in its downlink, and it was replaced. | Pauses do not count. |
 | A phone that heads did not reach got one generation per request, and none while a member relayed live video. | Members send about 120 saved symbols per request, on a roomy channel also beside live video. |
 
 - **Result:** The slowest request, one run each:
 
-  | Scenario | At `b1aa4f08` | After |
+  | Scenario | Before | After |
   |---|---|---|
   | 33 of 40 phones return after a minute | 29.1 s | 27.3 s; 27.4 s in an earlier build |
   | `overlapping-clips:basic` | 32.4 s of connected time | 20.4 s |
+  | 8 phones at 1.2 Mbit/s with three slots | Over 33 s | 26.6 to 27.7 s on seeds 1 to 3 |
+  | Three clusters of seed 90817, three seeds | 34.3, 29.3 and 25.6 s | 25.6, 29.3 and 22.9 s |
   | Seed 90817 | 32.4 s | 19.4 s; 24.0 to 28.8 s in four earlier builds |
 
   The crowd's channel is full: of 2,200 frames a second, live video needs about 770, and the backlog is 21,300 symbols at 68 % delivery. The radio alone thus needs 22 s.
-- **Open:** A block with three slots gets two heads, because the last slot serves live top-ups.
-  Three clusters of seed 90817 with 9 slots in all need 30 to 34 s on three seeds, and a cluster with phones beyond its heads' reach 25 and 34 s on two. Motion from 32 s falls as low as 0.96 there.
-  Their rates do not prove that unavoidable. Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.
+  The 8 phones need 77 Mbit of backlog, and 12 of live video and 5 of records within 30 s. Their three downlinks carry 108, so no design meets the limit with two slots, or below about 1.05 Mbit/s.
+- **Open:** A cluster with phones beyond its heads' reach needed 25 and 34 s on two seeds at `c5671ae0`. Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.
 - **Failed attempts:** Phones that broadcast their own downloads left 1,834 late requests in seed 90817, and three heads per small cluster 594.
   For the crowd, interleaving alone left 2,367, and the tower's turns and bandwidth then 1,615.
   A leaner first pass, a larger share of the tower, twice the deferred bytes, and no download of the backlog's end each left the crowd at 26 to 30 s.
-  With a head in the last slot too, the three clusters still needed 30 to 35 s.
 - **Test:** `RelayFaultTest.crowdThatReturnsAfterAMinute_recoversWithin30s` and `smallClusterWithSlowDownlinks_recoversWithin30sBesideLiveVideo`, whose scenarios failed before;
   `ReplayTest`, `DirectDownloadsTest`, `SendOrderTest`, `StalledRecoveryTest`, `SupplierSlotTest`, `ReplayQueueTest`, `MemberRelayTest`,
-  `EnvelopeTest.sparseVenueRecoversInTime` and `RelayFaultTest.slowHeadBesideFasterMembers_handsOverForTheirRecovery`. Expected to fail: `slowDownlinksWithThreeSlots_recoverWithin30s`.
+  `EnvelopeTest.sparseVenueRecoversInTime` and `RelayFaultTest.slowHeadBesideFasterMembers_handsOverForTheirRecovery`. `slowDownlinksWithThreeSlots_recoverWithin30s` failed before; `DownlinkMeterTest`.
 - **Cost:** The crowd's run takes 4.4 tower copies instead of 3.7. During a recovery, live video reaches the air up to 180 ms later, and its repair begins after 750 ms.
-  A backlog above 25 s uses mobile data at once, and up to 6 MB of incomplete generations wait in memory. A replay can start and then stall.
+  A backlog above 25 s uses mobile data at once, and up to 6 MB of incomplete generations wait in memory. A replay can start and then stall. While heads hold the last slot, their edge gives no live top-ups.

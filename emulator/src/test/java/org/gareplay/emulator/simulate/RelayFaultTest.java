@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the relaying that need the channel's and the tower's models. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -78,9 +77,8 @@ class RelayFaultTest extends SimulationFixture {
                 + "{'at_s':2.5,'action':'set','target':{'role':'head'},'values':{'phones.downlink_mbps':1.1}}]"));
   }
 
-  /** Three heads, which the limit allows, would carry live video and the backlog in 25 s. */
+  /** Live video and the backlog need nine tenths of what three downlinks carry in 30 s. */
   @Test
-  @ExpectedToFail("The last slot stays with direct downloads, so the block gets only two heads")
   void slowDownlinksWithThreeSlots_recoverWithin30s() throws IOException {
     runScenario(
         readScenario(

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.admission;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,6 +59,12 @@ public final class DirectDownloads {
    */
   private static final long MAX_LEAD_BYTES = 1_000_000;
 
+  /** A recovery that heads have not completed in this time gets its share of the tower again. */
+  private static final long MAX_HEAD_RECOVERY_US = 30_000_000;
+
+  /** Where control messages take 15 % of a tower, stripes need the rest to drain their bursts. */
+  private static final double CONTROL_WEIGHT = 2;
+
   private record Request(
       long receivedAtUs, Session session, UplinkMessage.SymbolRequest message, int symbolCount) {}
 
@@ -80,6 +87,11 @@ public final class DirectDownloads {
   private long minWindowBytes;
   private double liveBytesPerSecond;
   private double totalBytesPerSecond;
+
+  /** The blocks whose heads' downlinks limit a recovery. */
+  private List<Integer> slowBlocks = Collections.emptyList();
+
+  private int awaitedHeadCount;
 
   /** While heads lag, every download would take from the video of a whole cluster. */
   private boolean congested;
@@ -110,6 +122,18 @@ public final class DirectDownloads {
   /** Charges {@code byteCount} bytes of stripes to the bandwidth that they share with recovery. */
   public void addStripeBytes(long nowUs, long byteCount) {
     takeRecoveryAllowance(nowUs, byteCount, 2);
+  }
+
+  /**
+   * Charges {@code byteCount} bytes of records and control messages, which on a small tower take
+   * most of what stripes leave. They never use up the burst that only key layers may take.
+   */
+  public void addControlBytes(long nowUs, long byteCount) {
+    totalAllowance.tryTake(
+        nowUs,
+        CONTROL_WEIGHT * byteCount,
+        totalBytesPerSecond,
+        (1 + PRIORITY_SHARE) / 2 * BURST_SECONDS * totalBytesPerSecond);
   }
 
   /** Takes {@code byteCount} bytes, unless {@code burstSeconds} of the bandwidth are in use. */
@@ -177,11 +201,46 @@ public final class DirectDownloads {
         !recoveryTimesUs.keySet().stream().allMatch(downloaders::isDownloading));
     transfers.values().stream()
         .filter(transfer -> !congested && transfer.getDueUs(nowUs) <= nowUs)
-        .filter(transfer -> !yielding.contains(transfer))
+        .filter(transfer -> !yielding.contains(transfer) && !yieldsToHeads(nowUs, transfer))
         .sorted(
             Comparator.comparingLong((SavedTransfer transfer) -> -transfer.countWaitPeriods(nowUs))
                 .thenComparingInt(SavedTransfer::getSymbolCount))
         .forEachOrdered(transfer -> serveTransfer(nowUs, transfer));
+  }
+
+  /**
+   * Sets the blocks whose heads' downlinks limit a recovery, and how many of their heads wait for a
+   * slot. Saved video yields its slots to those.
+   */
+  public void setSlowRecoveries(List<Integer> slowBlocks, int awaitedHeadCount) {
+    this.slowBlocks = slowBlocks;
+    this.awaitedHeadCount = awaitedHeadCount;
+  }
+
+  /** Returns whether over a third of the recovering phones would gain nothing from more heads. */
+  public boolean needsRecoverySlot(long nowUs) {
+    return transfers.values().stream()
+            .filter(transfer -> isRecovering(transfer.getSession()))
+            .mapToInt(transfer -> isServedBySlowHeads(nowUs, transfer) ? -1 : 2)
+            .sum()
+        > 0;
+  }
+
+  private boolean isServedBySlowHeads(long nowUs, SavedTransfer transfer) {
+    Session session = transfer.getSession();
+    return slowBlocks.contains(session.getStatus().block())
+        && isRecovering(session)
+        && !session.isRemote()
+        && transfer.getAgeUs(nowUs) < MAX_HEAD_RECOVERY_US;
+  }
+
+  /** A slow head's downlink, and the slot that another awaits, serve a whole block as stripes. */
+  private boolean yieldsToHeads(long nowUs, SavedTransfer transfer) {
+    return transfer.isSupplied()
+        ? isServedBySlowHeads(nowUs, transfer)
+        : awaitedHeadCount > 0
+            && transfer.getAgeUs(nowUs) < MAX_HEAD_RECOVERY_US
+            && !downloaders.canAdmitOptional(transfer.getSession().phoneId, awaitedHeadCount);
   }
 
   private boolean isRecovering(Session session) {

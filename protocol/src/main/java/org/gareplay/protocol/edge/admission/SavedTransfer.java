@@ -118,9 +118,13 @@ final class SavedTransfer {
     return isIdle(nowUs) ? nowUs : busyUntilUs + (long) (8000 * relayedBytes / getKbps(nowUs));
   }
 
+  long getAgeUs(long nowUs) {
+    return nowUs - createdAtUs;
+  }
+
   /** Returns whether the phone has waited for most of a request's lifetime. */
   boolean isOverdue(long nowUs) {
-    return nowUs - createdAtUs > 3 * LIFETIME_US / 4;
+    return getAgeUs(nowUs) > 3 * LIFETIME_US / 4;
   }
 
   /** Returns how many request lifetimes have passed since its creation or its latest burst. */

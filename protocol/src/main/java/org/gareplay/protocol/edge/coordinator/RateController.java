@@ -16,7 +16,13 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param startedAtUs when the zone was first measured; 0 before that
  */
 public record RateController(
-    double kbps, double margin, double pressure, double peakKbps, long peakAtUs, long failedAtUs, long startedAtUs) {
+    double kbps,
+    double margin,
+    double pressure,
+    double peakKbps,
+    long peakAtUs,
+    long failedAtUs,
+    long startedAtUs) {
   static final RateController UNMEASURED = new RateController(0, 1, 0, 0, 0, 0, 0);
 
   /** The time constant of the pressure, and of the limit while it rises. It falls at once. */
@@ -60,7 +66,8 @@ public record RateController(
     // After a cold start, phones report on the time without heads. The top-ups of that time fill
     // the tower's queues for as long again, so only a load near the goodput is at fault then.
     boolean starting =
-        nowUs - startedAtUs < (failedKbps < MIN_STARTING_LOAD_SHARE * goodputKbps ? 2 : 1) * REPORT_LAG_US;
+        nowUs - startedAtUs
+            < (failedKbps < MIN_STARTING_LOAD_SHARE * goodputKbps ? 2 : 1) * REPORT_LAG_US;
     boolean failed = nextPressure > 1 && failedKbps > 0 && !starting;
     // If a fall of the goodput explains the pressure, this leaves the margin whole.
     double nextMargin =
@@ -76,17 +83,19 @@ public record RateController(
         failedKbps,
         newPeak ? nowUs : peakAtUs,
         failed ? nowUs : failedAtUs,
- startedAtUs);
+        startedAtUs);
   }
 
   /** Returns the state for a new plan. The margin stays, because it describes the phones. */
   RateController forgetGoodput() {
-    return new RateController(0, margin, 0, kbps > 0 ? kbps : peakKbps, peakAtUs, failedAtUs, startedAtUs);
+    return new RateController(
+        0, margin, 0, kbps > 0 ? kbps : peakKbps, peakAtUs, failedAtUs, startedAtUs);
   }
 
   /** Returns the state with {@code factor} of the limit, from which it rises as usual. */
   RateController scaleLimit(double factor) {
-    return new RateController(factor * kbps, margin, pressure, peakKbps, peakAtUs, failedAtUs, startedAtUs);
+    return new RateController(
+        factor * kbps, margin, pressure, peakKbps, peakAtUs, failedAtUs, startedAtUs);
   }
 
   /** Returns the limit. That of an unmeasured plan is assumed, but never above the last one. */

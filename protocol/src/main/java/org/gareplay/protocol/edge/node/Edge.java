@@ -388,6 +388,7 @@ public final class Edge implements EdgeNode {
     records.setCapacity(tower.getRecordMbps() * sector.getServedShare());
     long stripeBytes = scheduler.takeConfirmedBytes(nowUs);
     directDownloads.addStripeBytes(nowUs, stripeBytes);
+    directDownloads.addControlBytes(nowUs, downlink.takeControlBytes());
     tower.addSample(
         nowUs,
         stripeBytes,

@@ -262,6 +262,7 @@ final class Sector {
     Map<Integer, Integer> headCounts = new HashMap<>();
     List<Integer> slowBlocks = new ArrayList<>();
     double freeCount = 0;
+    int awaitedHeadCount = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       int block = entry.getKey();
       double optionalCount = DownloaderBudget.getOptionalLimit(getDownloaderShare(shares, block));
@@ -277,12 +278,18 @@ final class Sector {
       entry.getValue().leases.setDownlinkLimited(slow);
       if (slow) {
         slowBlocks.add(block);
+        for (Head head : entry.getValue().leases.getHeads()) {
+          awaitedHeadCount += head.supplied || head.session.isVisitor() ? 0 : 1;
+        }
       }
     }
-    // A further head adds a downlink only if it gets a slot beside one for direct downloads.
+    directDownloads.setSlowRecoveries(slowBlocks, awaitedHeadCount);
+    // A further head adds a downlink only if it gets a slot. It serves its whole block, so it takes
+    // the last one, unless other recoveries depend on that.
+    int keptCount = directDownloads.needsRecoverySlot(nowUs) ? 1 : 0;
     for (int headCount = 1; headCount < SLOW_RECOVERY_HEAD_COUNT; headCount++) {
       for (int block : slowBlocks) {
-        if (freeCount >= 2 && headCounts.replace(block, headCount, headCount + 1)) {
+        if (freeCount >= 1 + keptCount && headCounts.replace(block, headCount, headCount + 1)) {
           freeCount--;
         }
       }

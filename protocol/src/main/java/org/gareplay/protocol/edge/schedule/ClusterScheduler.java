@@ -55,6 +55,9 @@ public final class ClusterScheduler {
   /** A starting cluster relays at least the video of this share of the playout delay. */
   private static final double MIN_CATCH_UP_SHARE = 0.15;
 
+  /** Phones request 6 s of a backlog at a time. If that takes longer, they fall behind. */
+  private static final int MAX_RECOVERY_TRANSFER_MS = 8000;
+
   private final int block;
   private final ContentCatalogue catalogue;
   private final DownloaderBudget downloaders;
@@ -459,14 +462,20 @@ public final class ClusterScheduler {
     this.regularHeadCount = regularHeadCount;
     boolean needed =
         nowUs < furtherDownlinkUntilUs
-            || (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
-                && part != null
-                && part.zone().load().towerDemand() > 1
-                && hasSpareAirtime());
+            || (part != null
+                && hasSpareAirtime()
+                && isTowerTooSlow(nowUs, part.zone().load().towerDemand()));
     if (needed && replays.hasRecovery(nowUs)) {
       furtherDownlinkUntilUs = nowUs + 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
     }
     return nowUs < furtherDownlinkUntilUs;
+  }
+
+  /** Phones ask the tower only once they are late, but a long backlog shows that at once. */
+  private boolean isTowerTooSlow(long nowUs, double towerDemand) {
+    return towerDemand > 1
+        && (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
+            || towerDemand * replays.getRecoveryMs(nowUs) > MAX_RECOVERY_TRANSFER_MS);
   }
 
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */

@@ -117,6 +117,19 @@ final class ReplayQueue {
     return requests.keySet().stream().anyMatch(id -> catalogue.isRecovery(nowUs, id));
   }
 
+  /** Returns the duration of the past live video that is requested. */
+  int getRecoveryMs(long nowUs) {
+    return requests.values().stream()
+        .filter(
+            request ->
+                catalogue.isRecovery(nowUs, request.part.segment())
+                    && request.part.countGenerations() > 0)
+        .map(request -> catalogue.findManifestFor(request.part.segment()))
+        .filter(Objects::nonNull)
+        .mapToInt(Manifest::durationMs)
+        .sum();
+  }
+
   void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
     Part part = removeReleasedGenerations(nowUs, message.part());
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(part.segment())) {

@@ -22,6 +22,7 @@ public final class Downlink {
   private final EdgeHost host;
   private final Counters counters;
   private long untakenByteCount;
+  private long untakenControlByteCount;
 
   public Downlink(EdgeHost host, Counters counters) {
     this.host = host;
@@ -34,6 +35,7 @@ public final class Downlink {
 
   private void sendBytes(int connectionId, byte[] bytes) {
     countBytes(bytes.length);
+    untakenControlByteCount += bytes.length;
     host.sendToPhone(connectionId, bytes);
   }
 
@@ -46,6 +48,13 @@ public final class Downlink {
   public long takeSentBytes() {
     long byteCount = untakenByteCount;
     untakenByteCount = 0;
+    return byteCount;
+  }
+
+  /** Returns the bytes sent since the previous call that were no video. */
+  public long takeControlBytes() {
+    long byteCount = untakenControlByteCount;
+    untakenControlByteCount = 0;
     return byteCount;
   }
 

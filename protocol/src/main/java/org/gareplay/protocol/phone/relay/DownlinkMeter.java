@@ -67,7 +67,8 @@ final class DownlinkMeter {
 
   /** Returns the rate, or 0 if it is unknown. */
   int getKbps() {
-    double doublingCount = Math.max(0, (double) (startedAtUs - sampledAtUs - idleUs) / DOUBLING_US - 1);
+    double doublingCount =
+        Math.max(0, (double) (startedAtUs - sampledAtUs - idleUs) / DOUBLING_US - 1);
     double limitKbps =
         confirmedKbps == 0
             ? 0xffff

@@ -166,6 +166,40 @@ class DirectDownloadsTest {
         .isBetween(minMbps, maxMbps);
   }
 
+  /** Direct downloads have 200 kbit/s, and control messages take 120. */
+  @Test
+  void shouldServeOnlyKeyLayersWhereControlMessagesTakeWhatStripesLeave() {
+    catalogue.addGeneration(nowUs, live.getGeneration(0), live.record(), live.contents().get(0));
+    downloads.setBudget(1, 0.2);
+    downloaders.setLimits(10, 10);
+    for (long timeUs = nowUs - 10 * SECOND_US; timeUs <= nowUs; timeUs += TICK_US) {
+      downloads.addControlBytes(timeUs, 300);
+    }
+
+    addRequest(0, live, 1);
+    downloads.addRequest(nowUs, TestHeads.createSession(1), createRequest(live, 0, 1));
+
+    assertThat(serveRequests(10_000, false)).containsExactly(1);
+  }
+
+  @Test
+  void shouldLeaveSlotToHeadOfSlowRecovery() {
+    downloads.setSlowRecoveries(List.of(0), 1);
+
+    assertThat(recoverForTenSeconds(2, 1.5 / DownloaderBudget.getOptionalLimit(1), 0))
+        .containsOnly(0L);
+    assertThat(downloads.needsRecoverySlot(nowUs + 20 * SECOND_US)).isFalse();
+    assertThat(downloads.needsRecoverySlot(nowUs + 41 * SECOND_US)).isTrue();
+  }
+
+  @Test
+  void shouldKeepSlotForRecoveryOutsideSlowBlocks() {
+    downloads.setSlowRecoveries(List.of(1), 0);
+
+    assertThat(recoverForTenSeconds(1, 10, 0)).allMatch(byteCount -> byteCount > 1_000_000);
+    assertThat(downloads.needsRecoverySlot(nowUs + 20 * SECOND_US)).isTrue();
+  }
+
   /** Returns the bytes that each phone gets if it keeps asking for missed live segments. */
   private List<Long> recoverForTenSeconds(int phoneCount, double slotCount, double stripeMbps) {
     List<TestSegment> missed =
