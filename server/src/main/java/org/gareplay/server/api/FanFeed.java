@@ -406,10 +406,14 @@ final class FanFeed {
     if (drained && !cutShort) {
       replicator.deleteEverywhere(source.getRecording());
     }
+    // A former host deletes each copy of a recording once it has saved all of its video.
     String loss =
         cancelled && state == Clip.State.PUBLISHED
             ? "; video that was sent far ahead of real time was not saved"
-            : cutShort && !source.equals(transcoder) && source.getPositionMs() > 0
+            : cutShort
+                    && !source.equals(transcoder)
+                    && source.getPositionMs() > 0
+                    && !source.getRecording().isDeleted()
                 ? UNSAVED_SUFFIX
                 : "";
     return unsavedMs > 0

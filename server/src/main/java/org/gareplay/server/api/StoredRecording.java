@@ -47,7 +47,7 @@ final class StoredRecording {
   private final Path checkpointFile;
   private volatile long byteCount;
   private volatile @Nullable Checkpoint checkpoint;
-  private boolean deleted;
+  private volatile boolean deleted;
 
   StoredRecording(Path directory, String feedName, long id) throws IOException {
     this.feedName = feedName;
@@ -83,6 +83,10 @@ final class StoredRecording {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  boolean isDeleted() {
+    return deleted;
   }
 
   /** Returns null unless a piece was accepted after the feed's approval. */

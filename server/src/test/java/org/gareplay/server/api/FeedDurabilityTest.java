@@ -306,6 +306,27 @@ class FeedDurabilityTest {
     assertThat(countSavedSegments()).isEqualTo(9);
   }
 
+  /** The former host deletes a recording, as saved, after the new host has listed it. */
+  @Test
+  void shouldReportNoLossForACopyThatIsDeletedBeforeItsRecovery() throws Exception {
+    long id = StoredRecording.createId(origins.servers[0].getReplica().getMatchTimeMs(), 1);
+    String route = "feeds/%s/copy?id=%s&position_ms=%s&timestamp_us=" + StartPoint.FIRST_PICTURE;
+    String token = origins.keys.readToken(Role.REPLICA);
+    String savedRoute = route.formatted(name, id + 1, 2000);
+    for (String copy : List.of(route.formatted(name, id, 0), savedRoute)) {
+      LoopbackOrigins.parseSuccess(origins.sendRequest(0, token, "POST " + copy, VIDEO));
+    }
+    origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
+    Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name))
+        .abort(FanFeed.STOPPED_REASON);
+    waitUntil(() -> countSavedSegments() > 0);
+
+    origins.requestJson(0, token, "DELETE " + savedRoute, "");
+
+    waitUntil(() -> readClip().path("state").asText().equals("ended"));
+    assertThat(readClip().path("end_reason").asText()).isEqualTo(FanFeed.STOPPED_REASON);
+  }
+
   @Test
   void shouldServeAFeedWhileTheAdminTokenIsBeingReplaced() throws Exception {
     Files.delete(origins.keys.path().resolve("admin.token"));
