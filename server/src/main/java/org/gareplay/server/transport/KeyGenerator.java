@@ -10,7 +10,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.SecureRandom;
-import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,28 +67,13 @@ public final class KeyGenerator {
     try {
       CertificateAuthority authority = openAuthority(directory);
       for (String host : hosts) {
+        CertificateChecks.checkHostName(host);
         generateCertificate(authority, host);
-        keys.createKeyManagerFactory(host);
-        checkIssuer(keys.getHostFile(host, "crt"));
+        CertificateChecks.checkHostFiles(keys, host);
       }
     } catch (GeneralSecurityException e) {
       throw new IOException(directory + ": cannot issue certificates: " + e.getMessage(), e);
     }
-  }
-
-  private void checkIssuer(Path file) throws IOException {
-    Certificate[] chain = KeyDirectory.readCertificates(file);
-    for (Certificate root :
-        KeyDirectory.readCertificates(keys.path().resolve(KeyDirectory.CA_CERTIFICATE))) {
-      try {
-        chain[chain.length - 1].verify(root.getPublicKey());
-        return;
-      } catch (GeneralSecurityException ignored) {
-        // Another certificate of the file may be the issuer.
-      }
-    }
-    throw new IOException(
-        file + " was not issued by ca.crt; remove it and its key to renew the certificate");
   }
 
   /** Writes a new file that only its owner can read; fails if {@code file} exists. */
@@ -142,6 +126,11 @@ public final class KeyGenerator {
           certificateFile,
           formatPem(CertificateAuthority.createRootCertificate(pair)),
           PUBLIC_MODE);
+    } else if (!Files.exists(certificateFile)) {
+      throw new IOException(
+          certificateFile
+              + " is missing; copy it from any host, or "
+              + CertificateChecks.AUTHORITY_REMEDY);
     }
     return new CertificateAuthority(
         (X509Certificate) KeyDirectory.readCertificates(certificateFile)[0],
