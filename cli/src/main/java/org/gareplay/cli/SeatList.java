@@ -49,7 +49,7 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
                 planned ? 0 : Seat.parseRow(row.getCell("row")),
                 Seat.parseIndex(
                     seatColumn + " must be", row.getCell(seatColumn), Seat.SEATS_PER_ROW));
-    sheet.checkTitles(parser::apply);
+    sheet.checkTitles(parser);
     List<Seat> seats = new ArrayList<>();
     Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
     sheet.forEachRow(

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -162,10 +163,10 @@ record Spreadsheet(
    *
    * @param parser throws {@link IllegalArgumentException} unless its row is valid data
    */
-  void checkTitles(Consumer<Row> parser) {
+  void checkTitles(Function<Row, ?> parser) {
     for (int index = 0; index < headerIndex; index++) {
       try {
-        parser.accept(new Row(index + 1, listColumnNames(), rows.get(index)));
+        var unused = parser.apply(new Row(index + 1, listColumnNames(), rows.get(index)));
       } catch (IllegalArgumentException notData) {
         continue;
       }
