@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the relaying that need the channel's and the tower's models. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -90,6 +91,29 @@ class RelayFaultTest extends SimulationFixture {
             "streams.0.segment_ms=200",
             "streams.0.renditions_mbps=[0.8,0.4]",
             "events=[{'at_s':3,'duration_s':18,'action':'crash','recover':true,'target':{'role':'member','count':6}}]"));
+  }
+
+  /** About half of all seeds lose motion, so the first of these that does ends the test. */
+  @Test
+  @ExpectedToFail("Recovery takes the slots and the airtime that serve unreached phones live")
+  void recoveryBeyondTheHeadsReach_keepsLiveVideo() throws IOException {
+    for (int seed = 1; seed <= 8; seed++) {
+      Report report =
+          runSampledScenario(
+              readScenario(
+                  "cluster",
+                  "seed=" + seed,
+                  "duration_s=54",
+                  "layout=[{'shape':'disc','radius_m':14,'phones':30}]",
+                  "radio={'width_mhz':80,'path_loss_exponent':3.1,'shadowing_db':7.04,'power_control':false,'busy_dbm':-62}",
+                  "phones={'loss':[0.2,0.24],'body_loss_db':[4,5],'tx_bias_db':[-3.38,-0.83],'downlink_mbps':[2,2.83]}",
+                  "tower={'edges_per_sector':1,'delay_ms':[169,183],'downloader_limit':7}",
+                  "streams.0.segment_ms=200",
+                  "streams.0.renditions_mbps=[3.2,2.4,1.6,0.8,0.4]",
+                  "events=[{'at_s':0,'duration_s':[17.49,17.99],'action':'crash','recover':true,'target':{'share':0.5}}]"));
+
+      assertThat(report.getMotionShareFrom(24)).as("seed %d", seed).isGreaterThan(0.99);
+    }
   }
 
   @Test
