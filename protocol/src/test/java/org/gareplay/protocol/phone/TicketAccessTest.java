@@ -191,6 +191,25 @@ class TicketAccessTest {
   }
 
   @Test
+  void shouldStopReplaysOfRevokedTicketWithin60sDespiteASigningKeyRotation() {
+    origin.publishAccess(new Revocation(uncovered.id, 1));
+    // An earlier release delays the one that follows both the revocation and the rotation.
+    network.runFor(24 * SECOND_US);
+    origin.publishRotation();
+    origin.publishDirectory(false);
+    origin.publishClip("goal", origin.uploadSegments(1));
+    network.runFor(SECOND_US);
+    origin.releaseNextKey();
+    network.runFor(35 * SECOND_US);
+
+    List.of(member, uncovered).forEach(phone -> phone.requestClip("goal"));
+    network.runFor(10 * SECOND_US);
+
+    assertThat(uncovered.fetchedClipIndexes).isEmpty();
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
   void shouldAcceptMatchTicketOnlyInItsMatch() {
     TestPhone holder = network.addMatchTicketHolder();
     network.streamSegments(2);

@@ -70,14 +70,17 @@ public final class ContentKeys {
     if (newMatchId != matchId) {
       matchId = newMatchId;
       clearRequiredEpoch();
+      expiryUs = Times.FOREVER_US;
       ring.clear();
     }
   }
 
-  /** Forgets the epochs that records have named, because a leaked key may have signed those. */
+  /**
+   * Forgets the epochs that records have named, because a leaked key may have signed those. The
+   * expiry stays until a timeline or a grant shows that the phone has the newest key.
+   */
   public void clearRequiredEpoch() {
     requiredEpoch = 0;
-    expiryUs = Times.FOREVER_US;
   }
 
   /** Stops playback at once, before the key changes. */
@@ -107,6 +110,9 @@ public final class ContentKeys {
     matchUncertain = false;
     if (record.getBody() instanceof Timeline timeline) {
       int epoch = timeline.keyEpoch();
+      if (Math.max(epoch, requiredEpoch) <= ring.getNewestEpoch()) {
+        expiryUs = Times.FOREVER_US;
+      }
       // The key before the announced one is in use already.
       requireEpoch(epoch, ring.getNewestEpoch() >= Math.max(1, epoch - 1));
     } else if (record.getBody() instanceof Manifest manifest) {
