@@ -11,10 +11,7 @@
   but [let requests grow with the crowd](bug-request-rate-grows-with-crowd.md), and was undone.
 - **Open, without a fix:** An imitator runs the honest protocol and discards frames at random. Every edge and neighbour then sees what it would see of a weak phone, so any rule treats both alike, and weak ones need the lower rendition.
   One phone alone is disregarded, and each imitator needs a ticket.
-- **Open, frames under a head's address:** In virtual time, forged video and reports kept a mute head appointed for the whole 15 s, and delayed a crashed one's replacement from 0.4 to 1.2 s. The other heads repaired, and every segment played in full.
-  Wrong symbols under a head's address have it replaced. Receivers get the same bytes as from a working or a polluting head, and the head's own word is untrusted, so only authentication can fix this.
-  A key that all ticket holders share excludes no ticket holder, and a signature takes 64 bytes and a verification per frame. A hash chain per head, whose keys are disclosed late, would be cheap enough.
-  It changes every head's frame, the assignment and the lease rules, and was not built. Equal errors under forged addresses still need the edge's checksums.
+- **Frames under a head's address** have [their own file](bug-forged-frames-keep-lost-head.md). Equal errors under forged addresses still need the edge's checksums.
 - **Failed attempts:** Ignoring senders of over 30 requests per second missed the forgers, of which members hear about 20; honest phones in sparse venues send as many.
 - **Test:** `RelayFaultTest.forgedFeedback_keepsTheRendition`, which failed before; `DeliveryLedgerTest`, `ContentionBudgetTest`, `MemberRelayTest`.
   Expected to fail: `RateControlTest.shouldKeepRenditionBesidePhonesThatImitateWeakOnes`, three tests in `ForgedFrameTest`, and one in `ContentionBudgetTest`.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -149,12 +150,13 @@ public final class EdgeBenchmark {
 
   private void connectHeads(EventLoopGroup loops) throws IOException {
     byte[] ticketSecret = keys.readTicketSecret();
+    IntFunction<Ticket> tickets = id -> Ticket.issueTicket(ticketSecret, id, id / HEADS_PER_BLOCK);
     // BoringSSL, as on Android. The JDK's TLS made the heads the bottleneck.
     SslContext tlsContext =
         SslContextBuilder.forClient().trustManager(keys.path().resolve("ca.crt").toFile()).build();
     Address address = edgeNode.getMessageAddress();
     for (int phoneId = 0; phoneId < blockCount * HEADS_PER_BLOCK; phoneId++) {
-      Ticket ticket = Ticket.issueTicket(ticketSecret, phoneId, phoneId / HEADS_PER_BLOCK);
+      Ticket ticket = tickets.apply(phoneId);
       new Bootstrap()
           .group(loops)
           .channel(NioSocketChannel.class)
@@ -172,7 +174,7 @@ public final class EdgeBenchmark {
                       .pipeline()
                       .addLast(
                           new LengthFieldBasedFrameDecoder(1 << 20, 0, 4, 0, 4),
-                          new SyntheticHead(ticket, origin, statistics));
+                          new SyntheticHead(ticket, tickets, origin, statistics));
                 }
               })
           .connect(address.host(), address.port())

@@ -5,8 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.PlaybackReport;
@@ -39,13 +43,22 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int REPORTED_FRAME_COUNT = 10;
 
   private final Ticket ticket;
+
+  /** By phone ID. With no radio to hear its peers on, it computes their tags. */
+  private final IntFunction<Ticket> tickets;
+
   private final SyntheticOrigin origin;
   private final DeliveryStatistics statistics;
-  private List<UplinkMessage.PeerReport> peers = List.of();
+  private Map<Integer, FrameTags> tagsByPeerId = Map.of();
   private int reportedEpoch;
   private int unreportedFrameCount;
 
-  SyntheticHead(Ticket ticket, SyntheticOrigin origin, DeliveryStatistics statistics) {
+  SyntheticHead(
+      Ticket ticket,
+      IntFunction<Ticket> tickets,
+      SyntheticOrigin origin,
+      DeliveryStatistics statistics) {
+    this.tickets = tickets;
     this.ticket = ticket;
     this.origin = origin;
     this.statistics = statistics;
@@ -65,6 +78,17 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sendReport(ChannelHandlerContext context) {
     long nowUs = ServerClock.getNowUs();
+    List<UplinkMessage.PeerReport> peers =
+        tagsByPeerId.entrySet().stream()
+            .map(
+                peer ->
+                    new UplinkMessage.PeerReport(
+                        peer.getKey(),
+                        0,
+                        REPORTED_FRAME_COUNT,
+                        FrameTags.createSample(
+                            (int) nowUs, peer.getValue().getTag((int) nowUs, nowUs))))
+            .toList();
     sendMessage(
         context,
         peers.isEmpty()
@@ -118,16 +142,17 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
       DownlinkMessage.HeadAssignment assignment =
           (DownlinkMessage.HeadAssignment)
               DownlinkMessage.parseMessage(ByteBufUtil.getBytes(message));
-      peers =
+      tagsByPeerId =
           assignment.headIds().stream()
               .filter(
                   phoneId ->
                       phoneId != DownlinkMessage.HeadAssignment.VACANT
                           && assignment.headIds().contains(ticket.phoneId()))
-              .map(phoneId -> new UplinkMessage.PeerReport(phoneId, 0, REPORTED_FRAME_COUNT))
-              .toList();
-    } else if (typeCode == DISMISSAL_TYPE_CODE && !peers.isEmpty()) {
-      peers = List.of();
+              .collect(
+                  Collectors.toMap(
+                      phoneId -> phoneId, phoneId -> new FrameTags(tickets.apply(phoneId))));
+    } else if (typeCode == DISMISSAL_TYPE_CODE && !tagsByPeerId.isEmpty()) {
+      tagsByPeerId = Map.of();
       statistics.recordRemoval();
     } else if (typeCode == STATUS_REQUEST_TYPE_CODE) {
       sendMessage(context, createStatus(ServerClock.getNowUs()));

@@ -11,6 +11,7 @@ import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.tower.Placement;
@@ -34,6 +35,7 @@ final class Adversary {
   private static final int ABSENT_PHONE_ID = Integer.MAX_VALUE;
 
   private final Ticket ticket;
+  private final FrameTags tags;
   private final SplittableRandom random;
 
   /** A ring of the heads' latest data frames. */
@@ -52,6 +54,7 @@ final class Adversary {
 
   Adversary(Ticket ticket, long seed) {
     this.ticket = ticket;
+    tags = new FrameTags(ticket);
     random = new SplittableRandom(seed).split();
     clockBiasUs = random.nextInt(2_000, 15_000);
   }
@@ -202,8 +205,13 @@ final class Adversary {
     if (body instanceof FrameBody.Data data && random.nextDouble() < pollutedShare) {
       body = polluteSymbol(data);
     }
+    // It can compute its own tags, but only copy those of others.
+    int tag =
+        kinds.isEmpty() || identity.senderId() != ticket.phoneId()
+            ? identity.tag()
+            : tags.getTag(clockUs, protocolTimeUs);
     return new Frame(
-        identity.senderId(), identity.block(), fromHead, frame.powerDbm(), clockUs, body);
+        identity.senderId(), identity.block(), fromHead, frame.powerDbm(), clockUs, tag, body);
   }
 
   /** Alters one byte or many, in the second half of the symbol, which is always payload. */
@@ -247,7 +255,7 @@ final class Adversary {
   private static UplinkMessage.Heartbeat falsifyHeartbeat(UplinkMessage.Heartbeat heartbeat) {
     List<UplinkMessage.PeerReport> peers =
         heartbeat.peers().stream()
-            .map(peer -> new UplinkMessage.PeerReport(peer.phoneId(), 60_000, 0))
+            .map(peer -> new UplinkMessage.PeerReport(peer.phoneId(), 60_000, 0, 0))
             .toList();
     return new UplinkMessage.Heartbeat(
         heartbeat.sentAtUs(),

@@ -8,29 +8,41 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
- * One radio frame: version, type, header fields, body and CRC-32. No header field is authenticated.
+ * One radio frame: version, type, header fields, body and CRC-32. Receivers can verify no header
+ * field.
  *
  * @param fromHead whether the sender claims to be a head
  * @param powerDbm the transmit power, from which receivers derive the path loss
  * @param clockUs low 32 bits of the sender's turn clock when it queued the frame
+ * @param tag a head's {@link FrameTags tag}, or 0. Each byte of the checksum is XORed with it,
+ *     which leaves 24 bits to detect errors.
  */
 public record Frame(
-    int senderId, int block, boolean fromHead, int powerDbm, int clockUs, FrameBody body) {
+    int senderId, int block, boolean fromHead, int powerDbm, int clockUs, int tag, FrameBody body) {
   public static final int VERSION = 4;
   private static final int HEADER_BYTES = 13;
   private static final int CHECKSUM_BYTES = 4;
+  private static final int TAG_PATTERN = 0x01010101;
   private static final int HEAD_FLAG = 0x80;
 
   /** The bytes on the air besides an encoded symbol or a record, link headers included. */
   public static final int OVERHEAD_BYTES =
       RadioProfile.LINK_HEADER_BYTES + HEADER_BYTES + Long.BYTES + CHECKSUM_BYTES;
 
+  /** Creates a frame without a tag. */
+  public Frame(
+      int senderId, int block, boolean fromHead, int powerDbm, int clockUs, FrameBody body) {
+    this(senderId, block, fromHead, powerDbm, clockUs, 0, body);
+  }
+
   /** Parses {@code bytes}, which a {@link FrameBody.Data} body retains. */
   public static Frame parseFrame(byte[] bytes) {
     WireReader.checkRange(
         "frame length", bytes.length, HEADER_BYTES + CHECKSUM_BYTES, RadioProfile.MAX_FRAME_BYTES);
     int length = bytes.length - CHECKSUM_BYTES;
-    if (computeChecksum(bytes, length) != ByteBuffer.wrap(bytes).getInt(length)) {
+    int difference = computeChecksum(bytes, length) ^ ByteBuffer.wrap(bytes).getInt(length);
+    int tag = difference & 0xff;
+    if (difference != tag * TAG_PATTERN) {
       throw new MalformedMessageException("frame checksum mismatch");
     }
     WireReader reader = new WireReader(bytes, 0, length);
@@ -45,6 +57,7 @@ public record Frame(
         (typeAndFlag & HEAD_FLAG) != 0,
         reader.readInt8(),
         reader.readInt32(),
+        tag,
         FrameBody.readFrom(typeAndFlag & ~HEAD_FLAG, reader, bytes));
   }
 
@@ -69,7 +82,7 @@ public record Frame(
     body.writeTo(writer);
     int length = writer.getSize();
     byte[] bytes = writer.writeInt32(0).toByteArray();
-    ByteBuffer.wrap(bytes).putInt(length, computeChecksum(bytes, length));
+    ByteBuffer.wrap(bytes).putInt(length, computeChecksum(bytes, length) ^ (tag * TAG_PATTERN));
     return bytes;
   }
 

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -262,8 +263,35 @@ public sealed interface UplinkMessage {
 
   /**
    * A head of the own cluster that a phone has heard, and its video frames since the last report.
+   *
+   * @param tagSample of one of its frames since then; see {@link FrameTags}
    */
-  record PeerReport(int phoneId, int ageMs, int frameCount) {}
+  record PeerReport(int phoneId, int ageMs, int frameCount, int tagSample) {
+    private static final int FRAME_COUNT_BITS = 11;
+    private static final int MAX_FRAME_COUNT = (1 << FRAME_COUNT_BITS) - 1;
+    private static final int AGE_SHIFT = FRAME_COUNT_BITS + FrameTags.SAMPLE_BITS;
+    private static final int MAX_AGE_MS = -1 >>> AGE_SHIFT;
+
+    static PeerReport readFrom(WireReader reader) {
+      int phoneId = reader.readInt32();
+      int fields = reader.readInt32();
+      return new PeerReport(
+          phoneId,
+          fields >>> AGE_SHIFT,
+          (fields >> FrameTags.SAMPLE_BITS) & MAX_FRAME_COUNT,
+          fields & ((1 << FrameTags.SAMPLE_BITS) - 1));
+    }
+
+    /** Writes the report. The age and the count saturate. */
+    void writeTo(WireWriter writer) {
+      writer
+          .writeInt32(phoneId)
+          .writeInt32(
+              (Math.min(ageMs, MAX_AGE_MS) << AGE_SHIFT)
+                  | (Math.min(frameCount, MAX_FRAME_COUNT) << FrameTags.SAMPLE_BITS)
+                  | tagSample);
+    }
+  }
 
   /** By how much a standby's probe was stronger than the reporting head. */
   record Comparison(int phoneId, int advantageDb) {}
@@ -319,9 +347,7 @@ public sealed interface UplinkMessage {
           reader.readUint16(),
           reader.readInt32(),
           reader.readUint16(),
-          reader.readList(
-              MAX_PEER_COUNT,
-              in -> new PeerReport(in.readInt32(), in.readUint16(), in.readUint16())),
+          reader.readList(MAX_PEER_COUNT, PeerReport::readFrom),
           reader.readList(MAX_PEER_COUNT, in -> new Comparison(in.readInt32(), in.readInt8())),
           HeadClaim.readFrom(reader));
     }
@@ -336,10 +362,7 @@ public sealed interface UplinkMessage {
           .writeInt16(backlogMs)
           .writeInt32(polluterId)
           .writeInt16(silenceMs);
-      writer.writeList(
-          peers,
-          (out, peer) ->
-              out.writeInt32(peer.phoneId).writeInt16(peer.ageMs).writeInt16(peer.frameCount));
+      writer.writeList(peers, (out, peer) -> peer.writeTo(out));
       writer.writeList(
           comparisons, (out, peer) -> out.writeInt32(peer.phoneId).writeInt8(peer.advantageDb));
       return HeadClaim.writeTo(writer, claim).toByteArray();

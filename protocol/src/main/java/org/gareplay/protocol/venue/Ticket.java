@@ -45,15 +45,21 @@ public record Ticket(int phoneId, int block, String authenticator) {
             .writeString(edgeStale ? "stale time" : "time")
             .writeInt64(nonce)
             .writeInt64(edgeTimeUs);
+    return computeMac(message);
+  }
+
+  /** Returns the MAC of a period of the turn clock, with which a head marks its frames. */
+  public long computeFrameMac(long period) {
+    return computeMac(new WireWriter().writeString("frame").writeInt64(period));
+  }
+
+  private long computeMac(WireWriter message) {
     return ByteBuffer.wrap(Hmac.computeHmac(getAuthenticatorBytes(), message)).getLong();
   }
 
   /** Returns a nonce that only this ticket's holder can predict, even if {@code seed} is known. */
   public long deriveNonce(long seed) {
-    return ByteBuffer.wrap(
-            Hmac.computeHmac(
-                getAuthenticatorBytes(), new WireWriter().writeString("nonce").writeInt64(seed)))
-        .getLong();
+    return computeMac(new WireWriter().writeString("nonce").writeInt64(seed));
   }
 
   /** Returns the AES key of the grant that answers the request with {@code nonce}. */

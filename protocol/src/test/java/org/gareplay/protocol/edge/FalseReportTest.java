@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -34,9 +35,20 @@ class FalseReportTest {
 
   @Test
   void shouldNotAcceptHeadAsItsOwnWitness() {
-    head.transmitFilter = frame -> null;
-    head.uplinkFilter =
-        HeartbeatEdits.replacePeers(List.of(new UplinkMessage.PeerReport(head.id, 0, 100)));
+    head.transmitFilter =
+        frame -> {
+          if (frame.fromHead()) {
+            head.uplinkFilter =
+                HeartbeatEdits.replacePeers(
+                    List.of(
+                        new UplinkMessage.PeerReport(
+                            head.id,
+                            0,
+                            100,
+                            FrameTags.createSample(frame.clockUs(), frame.tag()))));
+          }
+          return null;
+        };
     network.runFor(SECOND_US);
 
     assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));

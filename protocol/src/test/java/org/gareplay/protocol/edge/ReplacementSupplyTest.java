@@ -110,6 +110,24 @@ class ReplacementSupplyTest {
   }
 
   @Test
+  void shouldCopyStripesOfSilentHeadsAfterRepeatedStalls() {
+    for (int count = 0; count < 4; count++) {
+      heads.forEach(head -> head.stallTower(7 * SECOND_US / 10));
+      network.streamSegments(1);
+    }
+    network.phones.forEach(TestPhone::clearTraffic);
+    heads.forEach(head -> head.towerConnected = false);
+    network.origin.publishSegment(network.origin.captureSegment());
+
+    network.runFor(7 * SECOND_US / 10);
+
+    assertThat(network.phones)
+        .filteredOn(phone -> !heads.contains(phone))
+        .flatMap(phone -> phone.listDownlink(DownlinkMessage.Stripe.class))
+        .anyMatch(stripe -> stripe.live() && !stripe.symbols().isEmpty());
+  }
+
+  @Test
   void shouldHaveSuccessorsBroadcastManifestOfCrashedHeads() {
     heads.forEach(head -> head.running = false);
     TestSegment segment = network.origin.publishSegment(network.origin.captureSegment());

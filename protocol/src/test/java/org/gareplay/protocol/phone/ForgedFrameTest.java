@@ -137,8 +137,50 @@ class ForgedFrameTest {
     network.assertAllSegmentsFull(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void shouldReplaceLostHeadWithinOneSecondDespiteFramesUnderItsAddress(
+      boolean crashed, boolean replayed) {
+    TestPhone head = loseHeadBehindForgedFrames(crashed);
+    if (replayed) {
+      byte[] lastFrame = head.transmissions.get(head.transmissions.size() - 1).frame().toBytes();
+      network.repeatTask(5000, () -> deliverToOthers(head, lastFrame));
+    }
+    List<TestPhone> earlierHeads = network.listHeads();
+    network.phones.forEach(TestPhone::clearTraffic);
+
+    network.startLiveSegment();
+    network.runFor(4 * SECOND_US / 5);
+
+    assertThat(network.listHeads())
+        .filteredOn(phone -> !earlierHeads.contains(phone))
+        .anyMatch(phone -> !phone.listBroadcasts(FrameBody.Data.class).isEmpty());
+  }
+
   @Test
-  @ExpectedToFail("Frames are not authenticated, so forged ones renew the lease")
+  void shouldReplaceMuteLoneHeadDespiteFramesUnderItsAddress() {
+    network.edges.get(0).setCapacity(TestNetwork.RADIO, 100, 4);
+    network.streamSegments(5);
+    assertThat(network.listHeads()).hasSize(1);
+    TestPhone head = loseHeadBehindForgedFrames(false);
+
+    network.runFor(SECOND_US);
+
+    assertThat(network.edges.get(0).listHeadIds()).hasSize(1).doesNotContain(head.id);
+  }
+
+  @Test
+  void shouldPlayWhileFramesAreForgedUnderTheAddressOfAWorkingHead() {
+    TestPhone head = loseHeadBehindForgedFrames(false);
+    head.transmitFilter = frame -> frame;
+
+    network.streamSegments(5);
+
+    network.assertAllSegmentsFull(7);
+    assertThat(network.listHeads()).hasSize(5);
+  }
+
+  @Test
   void shouldReplaceMuteHeadDespiteFramesUnderItsAddress() {
     TestPhone head = loseHeadBehindForgedFrames(false);
 
@@ -185,6 +227,10 @@ class ForgedFrameTest {
 
   private void broadcastAs(TestPhone head, FrameBody body) {
     byte[] frame = new Frame(head.id, 0, true, 15, (int) network.getNowUs(), body).toBytes();
+    deliverToOthers(head, frame);
+  }
+
+  private void deliverToOthers(TestPhone head, byte[] frame) {
     network.phones.stream()
         .filter(phone -> !phone.equals(head))
         .forEach(phone -> phone.receiveBytes(frame));

@@ -88,6 +88,15 @@ class FrameTest {
   }
 
   @Test
+  void shouldCarryTagInChecksum() {
+    Frame frame = new Frame(0x102, 3, true, -5, 0x0a0b0c0d, 0x81, new FrameBody.Offer(List.of(9L)));
+    byte[] bytes = Hex.decode("04 87" + HEADER_FIELDS + "0001 0000000000000009 215f6140");
+
+    assertThat(frame.toBytes()).isEqualTo(bytes);
+    assertThat(Frame.parseFrame(bytes)).isEqualTo(frame);
+  }
+
+  @Test
   void shouldCarrySymbolUpToChecksum() {
     byte[] bytes = encodeHex("04 81" + HEADER_FIELDS + "0000000000000009 0203");
     FrameBody.Data parsed = (FrameBody.Data) Frame.parseFrame(bytes).body();

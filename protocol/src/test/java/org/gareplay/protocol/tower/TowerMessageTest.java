@@ -51,11 +51,11 @@ class TowerMessageTest {
                 3,
                 -1,
                 0xffff,
-                List.of(new UplinkMessage.PeerReport(6, 7, 8)),
+                List.of(new UplinkMessage.PeerReport(6, 7, 8, 0x321)),
                 List.of(new UplinkMessage.Comparison(9, -2)),
                 null),
             "03 0000000000000001 0000000000000005 0000000000000002 0004 0003 ffffffff ffff"
-                + "0001 00000006 0007 0008 0001 00000009 fe 00"),
+                + "0001 00000006 01c04321 0001 00000009 fe 00"),
         arguments(
             new UplinkMessage.RecordRequest(RecordKey.forManifest(SEGMENT)),
             "04 01 0000004d00000005"),

@@ -1,10 +1,12 @@
 package org.gareplay.protocol.edge.lease;
 
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An enrolled phone's duty, and what it and its peers have reported about its radio. Reports are
@@ -36,6 +38,11 @@ final class Candidate {
   private long receivingAtUs = Times.NEVER_US;
   private long witnessedAtUs = Times.NEVER_US;
   private long audibleSinceUs = Times.NEVER_US;
+  private long imitatedAtUs = Times.NEVER_US;
+
+  /** Null until a peer has heard it as a head. */
+  private @Nullable FrameTags tags;
+
   private boolean hasKey;
   private boolean claiming;
   private boolean appointedDeputy;
@@ -131,6 +138,23 @@ final class Candidate {
   /** Returns whether the newest heartbeat was that of a transmitting phone. */
   boolean isClaiming() {
     return claiming;
+  }
+
+  /**
+   * Notes that a peer last heard a head's frame under the phone's address at {@code timeUs}.
+   * Anybody can send one, so it counts only as far as {@code tagSample} proves a transmission.
+   */
+  void onSighting(long timeUs, int tagSample) {
+    tags = tags == null ? new FrameTags(session.getStatus().ticket()) : tags;
+    // The sampled frame may be the first one since the peer's previous report.
+    long provenUs = tags.verifySample(tagSample, timeUs) + Heartbeat.STANDBY_INTERVAL_US;
+    imitatedAtUs = provenUs < timeUs ? Math.max(imitatedAtUs, timeUs) : imitatedAtUs;
+    onWitnessed(Math.max(witnessedAtUs, Math.min(timeUs, provenUs)));
+  }
+
+  /** Returns when a peer last heard a frame under its address that it may not have sent. */
+  long getImitatedAtUs() {
+    return imitatedAtUs;
   }
 
   /** Notes that a peer heard the phone transmit as a head. */

@@ -91,7 +91,7 @@ final class LeaseMonitor {
     for (PeerReport report : heartbeat.peers()) {
       Candidate peer = pool.findCandidate(report.phoneId());
       if (peer != null && peer != reporter) {
-        peer.onWitnessed(reporter.getReportedAtUs() - 1000L * report.ageMs());
+        peer.onSighting(reporter.getReportedAtUs() - 1000L * report.ageMs(), report.tagSample());
       }
     }
     // In a wide block, only the nearest few peers hear a head.
@@ -173,10 +173,14 @@ final class LeaseMonitor {
     return overdueUs > LIMIT_US || (overdueUs > 0 && isUnheard(candidate));
   }
 
+  /** Returns whether a head has been silent for half of the time to its takeover. */
+  boolean isSilent(long nowUs, Candidate head) {
+    return getSilenceUs(nowUs, head) > SILENCE_US;
+  }
+
   /** Returns whether a head has been silent or unheard for half of the time to its takeover. */
   boolean isSuspect(long nowUs, Candidate head) {
-    return getSilenceUs(nowUs, head) > SILENCE_US
-        || getUnheardUs(head) > Math.max(SILENCE_US, getFrameGapUs());
+    return isSilent(nowUs, head) || getUnheardUs(head) > Math.max(SILENCE_US, getFrameGapUs());
   }
 
   /** Returns whether a phone has missed a turn. */
@@ -193,8 +197,8 @@ final class LeaseMonitor {
 
   /**
    * Returns whether a head that its standbys heard well has stopped transmitting or receiving,
-   * while they hear another head. Unlike a silent tower link, that is no stall, so the edge need
-   * not wait for a takeover.
+   * while they hear another head or frames that imitate it. Unlike a silent tower link, that is no
+   * stall, so the edge need not wait for a takeover.
    */
   boolean hasLostRadio(Head head) {
     Candidate phone = head.candidate;
@@ -204,15 +208,14 @@ final class LeaseMonitor {
             (long) (GAP_MARGIN_FACTOR * getPeakGapUs(heardAtUs)));
     long receivingAtUs =
         Math.max(resetAtUs, Math.max(head.appointedAtUs, phone.getReceivingAtUs()));
+    long channelWorkingUs = phone.getServedAtUs() + 3 * timeoutUs / 4;
     return head.audienceShare >= MIN_RELIABLE_SHARE
         && phone.getWitnessedAtUs() > head.appointedAtUs
         && Math.max(getUnheardUs(phone), phone.getReportedAtUs() - receivingAtUs) > timeoutUs
-        && heads.stream()
-            .anyMatch(
-                peer ->
-                    peer != head
-                        && peer.candidate.getWitnessedAtUs()
-                            > phone.getServedAtUs() + 3 * timeoutUs / 4);
+        && (phone.getImitatedAtUs() > channelWorkingUs
+            || heads.stream()
+                .anyMatch(
+                    peer -> peer != head && peer.candidate.getWitnessedAtUs() > channelWorkingUs));
   }
 
   private double getPeakGapUs(long nowUs) {

@@ -52,11 +52,14 @@ final class StandbyPrefetch {
       }
     }
     if (needed && receivers.isEmpty()) {
-      addReceivers(nowUs);
+      addReceivers(
+          nowUs,
+          table.heads.stream().allMatch(head -> monitor.isSilent(readUpToUs, head.candidate)));
     }
   }
 
-  private void addReceivers(long nowUs) {
+  /** Adds receivers. Only an outage in which not all heads are {@code silent} needs the budget. */
+  private void addReceivers(long nowUs, boolean silent) {
     for (Candidate standby : pool.standbys) {
       if (receivers.size() < table.heads.size()
           && standby.getDuty() == Duty.STANDBY
@@ -66,6 +69,7 @@ final class StandbyPrefetch {
               ? downloaders.canAdmitFirstHead(standby.session.phoneId)
               : downloaders.canAdmit(standby.session.phoneId))
           && (!receivers.isEmpty()
+              || silent
               || starts.tryTake(nowUs, 1, STARTS_PER_SECOND, MAX_BURST_COUNT))) {
         receivers.add(standby);
         downloaders.beginDownload(standby.session.phoneId);

@@ -5,8 +5,10 @@ import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.venue.Ticket;
 
 /** Stamps frames with the phone's identity and clock, and queues them on the radio. */
 public final class FrameSender {
@@ -17,6 +19,7 @@ public final class FrameSender {
   private static final double HALVING_DB = 4.5;
 
   private final int phoneId;
+  private final FrameTags tags;
   private final PhoneHost host;
   private final LocalTimer timer;
   private final ProtocolClock clock;
@@ -24,8 +27,9 @@ public final class FrameSender {
   private int headFrameCount;
 
   public FrameSender(
-      int phoneId, PhoneHost host, LocalTimer timer, ProtocolClock clock, Locality locality) {
-    this.phoneId = phoneId;
+      Ticket ticket, PhoneHost host, LocalTimer timer, ProtocolClock clock, Locality locality) {
+    phoneId = ticket.phoneId();
+    tags = new FrameTags(ticket);
     this.host = host;
     this.timer = timer;
     this.clock = clock;
@@ -94,8 +98,10 @@ public final class FrameSender {
       headFrameCount++;
       clock.addOverheardClock(timer.getNowUs(), phoneId, clockUs); // As its listeners do.
     }
+    int tag = asHead ? tags.getTag(clockUs, clock.getTimeUs(timer.getNowUs())) : 0;
     byte[] bytes =
-        new Frame(phoneId, locality.getBlock(), asHead, limitedPowerDbm, clockUs, body).toBytes();
+        new Frame(phoneId, locality.getBlock(), asHead, limitedPowerDbm, clockUs, tag, body)
+            .toBytes();
     host.sendFrame(bytes, radio.limitRate(rate), limitedPowerDbm);
   }
 

@@ -38,6 +38,7 @@ import org.gareplay.protocol.phone.relay.HeadRelay;
 import org.gareplay.protocol.phone.relay.HeadRepair;
 import org.gareplay.protocol.phone.relay.MemberRelay;
 import org.gareplay.protocol.phone.session.HeadRole;
+import org.gareplay.protocol.phone.session.PeerMonitor;
 import org.gareplay.protocol.phone.session.StatusReporter;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
@@ -104,7 +105,7 @@ public final class Phone implements PhoneNode {
     clock = new ProtocolClock();
     counters = new Counters();
     locality = new Locality(config.venue(), config.ticket().block());
-    sender = new FrameSender(config.ticket().phoneId(), host, timer, clock, locality);
+    sender = new FrameSender(config.ticket(), host, timer, clock, locality);
     duty = new DutyBudget(host, store);
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
@@ -151,7 +152,17 @@ public final class Phone implements PhoneNode {
             deliveryMeter);
     head =
         new HeadRole(
-            listener, timer, clock, random, locality, sender, edge, cache, receiver, headRelay);
+            listener,
+            timer,
+            clock,
+            random,
+            locality,
+            sender,
+            edge,
+            cache,
+            receiver,
+            headRelay,
+            new PeerMonitor(config.ticket().deriveNonce(~config.randomSeed())));
     relay =
         new MemberRelay(
             engine, timer, clock, random, counters, locality, sender, duty, ladder, cache, records,

@@ -40,7 +40,7 @@ public final class HeadRole {
   private final EdgeSelector edge;
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
-  private final PeerMonitor peers = new PeerMonitor();
+  private final PeerMonitor peers;
   private final LeaseWatcher watcher;
   private final ShareRecoder recoder;
   private final StartBurst startBurst;
@@ -80,7 +80,8 @@ public final class HeadRole {
       EdgeSelector edge,
       SegmentCache cache,
       SymbolReceiver receiver,
-      HeadRelay relay) {
+      HeadRelay relay,
+      PeerMonitor peers) {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
@@ -90,6 +91,7 @@ public final class HeadRole {
     this.edge = edge;
     this.receiver = receiver;
     this.relay = relay;
+    this.peers = peers;
     watcher = new LeaseWatcher(timer, random, sender, edge);
     recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
     startBurst = new StartBurst(timer, clock, cache, receiver, relay);
@@ -278,7 +280,7 @@ public final class HeadRole {
     List<PeerReport> reports = peers.takeReports(nowUs);
     int sentFrameCount = relay.takeSentFrameCount();
     if (sentFrameCount > 0) {
-      reports.add(new PeerReport(sender.getPhoneId(), 0, sentFrameCount));
+      reports.add(new PeerReport(sender.getPhoneId(), 0, sentFrameCount, 0));
     }
     edge.sendRequest(
         new Heartbeat(

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameTags;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
@@ -20,7 +22,7 @@ import org.gareplay.protocol.tower.UplinkMessage.PeerReport;
  * bias drops out. The difference of a link's two levels also lacks its path loss, shadowing and
  * fading, and leaves how much better one end is heard in general. See journal/strong-heads.md.
  */
-final class PeerMonitor {
+public final class PeerMonitor {
   /** The mean covers about as many senders as a phone in a full bowl hears. */
   private static final int SENDER_COUNT = 256;
 
@@ -28,7 +30,16 @@ final class PeerMonitor {
     long heardAtUs;
     int frameCount;
     double pathLossDb;
+
+    /**
+     * The tag of a random one of the frames since the previous report, so no forger can hide all.
+     */
+    int tagSample;
+
+    int sampledCount;
   }
+
+  private final SplittableRandom random;
 
   /** The latest path loss of the senders with each remainder of their identifier, or 0. */
   private final byte[] pathLossesDb = new byte[SENDER_COUNT];
@@ -38,6 +49,11 @@ final class PeerMonitor {
 
   private final List<Comparison> comparisons = new ArrayList<>();
   private long reportedAtUs = Times.NEVER_US;
+
+  /** Creates a monitor. A forger that knows {@code secretSeed} can predict the sampled frames. */
+  public PeerMonitor(long secretSeed) {
+    random = new SplittableRandom(secretSeed);
+  }
 
   /** Returns the path loss that a frame shows, or 0 without a signal strength. */
   static int getPathLossDb(Frame frame, float rssiDbm) {
@@ -56,6 +72,12 @@ final class PeerMonitor {
   /** Notes a current frame of a phone that transmits as a head of the own cluster. */
   void onHeadFrame(Frame frame, long receivedAtUs, int pathLossDb) {
     Peer peer = peersById.computeIfAbsent(frame.senderId(), unused -> new Peer());
+    // Without duty, no report restarts the count.
+    peer.sampledCount =
+        receivedAtUs - reportedAtUs > FailoverBudget.LIMIT_US ? 1 : peer.sampledCount + 1;
+    if (random.nextInt(peer.sampledCount) == 0) {
+      peer.tagSample = FrameTags.createSample(frame.clockUs(), frame.tag());
+    }
     peer.heardAtUs = receivedAtUs;
     peer.frameCount += frame.body() instanceof FrameBody.Data ? 1 : 0;
     // The mean of the last few frames has less fading.
@@ -116,7 +138,10 @@ final class PeerMonitor {
     peersById.forEach(
         (phoneId, peer) -> {
           int ageMs = Times.toUint16Ms(nowUs - peer.heardAtUs);
-          reports.add(new PeerReport(phoneId, ageMs, Math.min(maxFrameCount, peer.frameCount)));
+          reports.add(
+              new PeerReport(
+                  phoneId, ageMs, Math.min(maxFrameCount, peer.frameCount), peer.tagSample));
+          peer.sampledCount = 0;
           peer.frameCount = 0;
         });
     return reports;

@@ -9,23 +9,24 @@ import org.junit.jupiter.api.Test;
 
 class PeerMonitorTest {
   private static final int HEAD_ID = 7;
+  private static final int TAG = 9;
 
-  private final PeerMonitor monitor = new PeerMonitor();
+  private final PeerMonitor monitor = new PeerMonitor(1);
 
   private void receiveVideoFrames(long timeUs, int frameCount) {
     FrameBody body = new FrameBody.Data(1, new byte[16], 0, 16, null);
     for (int index = 0; index < frameCount; index++) {
-      monitor.onHeadFrame(new Frame(HEAD_ID, 0, true, 15, (int) timeUs, body), timeUs, 70);
+      monitor.onHeadFrame(new Frame(HEAD_ID, 0, true, 15, 0, TAG, body), timeUs, 70);
     }
   }
 
   @Test
   void shouldCountFramesOnlyAfterFirstReport() {
     receiveVideoFrames(0, 40);
-    assertThat(monitor.takeReports(100_000)).containsExactly(new PeerReport(HEAD_ID, 100, 0));
+    assertThat(monitor.takeReports(100_000)).containsExactly(new PeerReport(HEAD_ID, 100, 0, TAG));
 
     receiveVideoFrames(300_000, 3);
-    assertThat(monitor.takeReports(350_000)).containsExactly(new PeerReport(HEAD_ID, 50, 3));
+    assertThat(monitor.takeReports(350_000)).containsExactly(new PeerReport(HEAD_ID, 50, 3, TAG));
   }
 
   @Test
@@ -33,6 +34,7 @@ class PeerMonitorTest {
     monitor.takeReports(0);
     receiveVideoFrames(4_900_000, 40);
 
-    assertThat(monitor.takeReports(5_000_000)).containsExactly(new PeerReport(HEAD_ID, 100, 0));
+    assertThat(monitor.takeReports(5_000_000))
+        .containsExactly(new PeerReport(HEAD_ID, 100, 0, TAG));
   }
 }
