@@ -5,4 +5,6 @@
 - **Cause:** ffmpeg takes the codec of MPEG-TS types 0x11 and 0x06 from their packets. After the short probe, the track was neither audio nor new.
 - **Fix:** Such a track causes one reconnection. Later connections have a probe of 3 s and declare the PID as LATM, until a sender uses it otherwise. SRT is probed for 600 ms, so that the usual sender is not disconnected.
 - **Test:** `SourceRecoveryTest.findsAudioWhoseCodecTheTablesOmit`, `findsTheAudioOfAnotherSenderAfterLatm`, `TransportTest.keepsTheFirstConnectionOfAnSrtSenderWithLatm`.
-- **Cost:** MPEG-TS over SRT starts 0.4 s later. A private track without descriptors that is silent for the whole longer probe counts as data until the next connection, with a warning.
+- **Cost:** MPEG-TS over SRT starts 0.4 s later.
+- **Still open:** A private track without descriptors that is silent for the whole longer probe counts as data until the next connection. Its codec is unknown, so it cannot be declared
+  as LATM is. `SourceRecoveryTest.findsPrivateAudioThatStartsAfterTheLongerProbe` is expected to fail.

@@ -485,6 +485,12 @@ class SourceRecoveryTest {
   }
 
   @Test
+  @ExpectedToFail("ffmpeg reads no packet of a track that its probe has taken for data")
+  void findsPrivateAudioThatStartsAfterTheLongerProbe() throws IOException {
+    findsAudioWhoseCodecTheTablesOmit(4, "-c:a mp2 -mpegts_m2ts_mode 1");
+  }
+
+  @Test
   void findsTheAudioOfAnotherSenderAfterLatm() throws IOException {
     byte[] latm = createStream(2, "-af atrim=1 -mpegts_flags latm -f mpegts");
     byte[] adts = createStream(6, "-f mpegts");
