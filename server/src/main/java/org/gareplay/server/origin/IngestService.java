@@ -239,8 +239,7 @@ final class IngestService {
     boolean timed = endMs != MatchClock.UNKNOWN && !followsSavedVideo(stream, publisherId, capture);
     Directory.Entry entry = state.findStream(stream);
     if ((entry != null && entry.stopped())
-        || (timed
-            && state.getStreamHistory().wasStopped(stream, endMs - capture.durationMs(), endMs))) {
+        || (timed && wasCapturedInStop(stream, capture, endMs))) {
       return "an operator stopped stream \"" + stream + "\"";
     }
     SegmentIndex index = getIndex(stream);
@@ -253,6 +252,18 @@ final class IngestService {
             && !index.endsWithToken(capture.previousToken())
             && !isFanFeed(stream);
     return superseded ? "another publisher saved later video of stream \"" + stream + "\"" : null;
+  }
+
+  /**
+   * If wall clocks stepped, a jump that the publisher missed has the wrong size, and {@code endMs}
+   * leaves it out. The converted time is then exact for a capture after the jump.
+   */
+  private boolean wasCapturedInStop(String stream, OriginMessage.Capture capture, long endMs) {
+    StreamHistory history = state.getStreamHistory();
+    long convertedMs = capture.convertedMs();
+    return history.wasStopped(stream, endMs - capture.durationMs(), endMs)
+        || (state.getClockJumps().hasOutageEnd(endMs, convertedMs)
+            && history.wasStopped(stream, convertedMs - capture.durationMs(), convertedMs));
   }
 
   /**

@@ -72,9 +72,11 @@ class SpooledVideoTest extends ShortSegmentFixture {
     assertThat(cluster.edge.directory.streams()).isEmpty();
   }
 
-  @Test
-  void shouldDiscardTheVideoOfAStopThatFollowsAJumpOfMatchTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, -30, 30, 3600})
+  void shouldDiscardTheVideoOfAStopThatFollowsAJumpOfMatchTime(int clockStepS) {
     cluster.setIsolated(PUBLISHER, true);
+    cluster.nodes.subList(0, 3).forEach(node -> node.wallClockOffsetUs += 1_000_000L * clockStepS);
     restartOriginWithoutWitness();
     executeCommand(new Command.SetStreamStopped("live", true));
     int stopIndex = cluster.capturedHashes.size();
