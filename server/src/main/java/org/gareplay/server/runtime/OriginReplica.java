@@ -1,5 +1,6 @@
 package org.gareplay.server.runtime;
 
+import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Origin} on real sockets and files. Thread-safe. */
 public final class OriginReplica implements AutoCloseable {
-  /** Exceeds the origin's own timeouts; it matters only if the replica stops meanwhile. */
+  /** Exceeds the origin's own timeouts; it matters only if the replica's thread hangs. */
   private static final long CALL_TIMEOUT_SECONDS = 120;
 
   /** How long a stopping replica waits for a peer that the operator stops at the same time. */
@@ -50,6 +51,7 @@ public final class OriginReplica implements AutoCloseable {
 
   private final OriginOptions options;
   private final NodeRunner runner;
+  private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private final Origin origin;
   private final Map<Integer, MessageClient> dataLinks = new ConcurrentHashMap<>();
 
@@ -61,6 +63,7 @@ public final class OriginReplica implements AutoCloseable {
   private OriginReplica(OriginOptions options, NodeRunner runner) throws IOException {
     this.options = options;
     this.runner = runner;
+    var unused = runner.getTermination().whenComplete((result, failure) -> failPendingCalls());
     OriginConfig config =
         new OriginConfig(
             options.replicaId(),
@@ -247,13 +250,22 @@ public final class OriginReplica implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> callOrigin(BiConsumer<Long, CompletableFuture<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pendingCalls.add(result);
+    var unused = result.whenComplete((value, failure) -> pendingCalls.remove(result));
     if (runner.getTermination().isDone()) {
-      return CompletableFuture.failedFuture(
+      failPendingCalls();
+    } else {
+      runner.submitEvent(nowUs -> call.accept(nowUs, result));
+    }
+    return result.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void failPendingCalls() {
+    for (CompletableFuture<?> call : pendingCalls) {
+      call.completeExceptionally(
           new CommandException(CommandResult.Status.UNAVAILABLE, "the replica has stopped"));
     }
-    CompletableFuture<T> result = new CompletableFuture<>();
-    runner.submitEvent(nowUs -> call.accept(nowUs, result));
-    return result.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
