@@ -64,10 +64,13 @@ final class ClockJumps {
         break;
       }
     }
-    if (capture.recordedMs() == MatchClock.UNKNOWN) {
+    // After a missed jump, the estimate lacks the wall clocks' error in the jump's size.
+    if (capture.recordedMs() == MatchClock.UNKNOWN
+        || (correctedMs != capture.recordedMs()
+            && Math.abs(estimateMs - correctedMs) < TOLERANCE_MS)) {
       return estimateMs;
     }
     // A difference that no jump explains comes from a step of the publisher's wall clock.
-    return Math.abs(estimateMs - correctedMs) < TOLERANCE_MS ? correctedMs : capture.recordedMs();
+    return capture.recordedMs();
   }
 }

@@ -1,6 +1,5 @@
 package org.gareplay.server.runtime;
 
-import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -252,6 +252,7 @@ public final class OriginReplica implements AutoCloseable {
   private <T> CompletableFuture<T> callOrigin(BiConsumer<Long, CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pendingCalls.add(result);
+    @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
     var unused = result.whenComplete((value, failure) -> pendingCalls.remove(result));
     if (runner.getTermination().isDone()) {
       failPendingCalls();
