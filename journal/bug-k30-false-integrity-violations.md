@@ -17,3 +17,5 @@ An independent review found that the first version accepted a jump of any size; 
 
 **And after a long outage.** The origin leaves 12 hours of numbers unused after 8 minutes without a log entry, and `simulate` reported every later segment as a violation.
 The harness now expects that jump (`ServerFaultSimulationTest.longOutageOfTheOrigin_keepsTheHistoryInTheOriginsNumbers`).
+The independent test of that fix found that it missed a camera that returns after the outage: the jump then begins with the first capture, or after a publication from the spool.
+Both now count (`cameraThatReturnsAfterALongOutage_keepsTheHistoryInTheOriginsNumbers`, seen failing).

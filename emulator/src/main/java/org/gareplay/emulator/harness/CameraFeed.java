@@ -85,12 +85,18 @@ final class CameraFeed {
   /** Handles the loss of match time on all nodes. It then jumps ahead, and so do the numbers. */
   void onMatchTimeLost() {
     if (!startedSegments.isEmpty()) {
-      expectJump();
+      expectJump(context.getNowUs() + 1);
     }
   }
 
-  private void expectJump() {
-    jumpStartUs = Math.min(jumpStartUs, context.getNowUs() + 1);
+  private void expectJumpAfterLongOutage() {
+    if (context.getNowUs() - lastPublicationUs >= LONG_OUTAGE_US - 1000L * encoding.segmentMs()) {
+      expectJump(context.getNowUs());
+    }
+  }
+
+  private void expectJump(long startUs) {
+    jumpStartUs = Math.min(jumpStartUs, startUs);
     jumpEndUs = Long.MAX_VALUE;
   }
 
@@ -101,6 +107,7 @@ final class CameraFeed {
 
   /** Learns the origin's numbers from a provisional capture that is published. */
   void onPublished(int segment, String sha256) {
+    expectJumpAfterLongOutage();
     lastPublicationUs = context.getNowUs();
     if (jumpStartUs != Long.MAX_VALUE) {
       // The spool's backlog keeps its numbers, and the first new segment follows it.
@@ -288,9 +295,7 @@ final class CameraFeed {
             Hashes.describeRenditions(whole));
     capturedSegments.put(captured.segment(), captured);
     provisionalCaptures.add(captured);
-    if (context.getNowUs() - lastPublicationUs >= LONG_OUTAGE_US - 1000L * encoding.segmentMs()) {
-      expectJump();
-    }
+    expectJumpAfterLongOutage();
     confirmCaptures(getConfirmationLimitUs());
   }
 

@@ -139,6 +139,25 @@ class ServerFaultSimulationTest extends SimulationFixture {
         .anyMatch(published -> published.segment() > 20_000);
   }
 
+  /** From 15 s, a segment that is cut short waits in the spool; from 5 s, none does. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15})
+  void cameraThatReturnsAfterALongOutage_keepsTheHistoryInTheOriginsNumbers(int cameraFaultS)
+      throws IOException {
+    Scenario scenario =
+        createSmallScenario(
+            "duration_s=690",
+            "layout.0.phones=2",
+            "streams.0.mbps=0.2",
+            "events=[{'at_s':15,'duration_s':640,'action':'crash','target':{'role':'origin'}},"
+                + "{'at_s':%d,'duration_s':%d,'action':'crash','target':{'role':'camera'}}]"
+                    .formatted(cameraFaultS, 665 - cameraFaultS));
+
+    assertThat(Simulation.runSimulation(scenario, outputDirectory, 1).formatViolations()).isEmpty();
+    assertThat(readEvents(HistoryEvent.Published.class))
+        .anyMatch(published -> published.segment() > 20_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {200, 2000})
   void outageOfAllServersAndCameras_keepsTheHistoryInTheOriginsNumbers(int segmentMs)
