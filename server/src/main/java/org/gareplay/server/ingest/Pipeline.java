@@ -46,8 +46,11 @@ final class Pipeline implements AutoCloseable {
   private @Nullable OverloadGuard overloadGuard;
   private @Nullable Boolean untimed;
 
-  /** Null until ffprobe has been asked. */
-  private @Nullable Boolean sizeKnown;
+  /** The time spent waiting for the frames after the first, and each track's duration in them. */
+  private long sourceWaitUs;
+
+  private long soundUs;
+  private long pictureUs;
 
   private long untimedPictureCount;
   private long latestPictureUs = Long.MIN_VALUE;
@@ -191,12 +194,15 @@ final class Pipeline implements AutoCloseable {
       latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
       synchroniser.setAudioAge(hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
       handleWait(frame.waitedUs());
+      sourceWaitUs += soundUs + pictureUs > 0 ? frame.waitedUs() : 0;
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
         continue;
       }
       if (frame.event() instanceof DecoderLog.Picture picture) {
         latestPictureUs = picture.timestampUs();
         picturelessUs.set(0);
+        // A lower bound: the decoder passes up to about twice that rate.
+        pictureUs += 500_000 / format.maxFramesPerSecond();
         if (startFilter != null && !startFilter.admitPicture(picture.timestampUs())) {
           continue;
         }
@@ -207,8 +213,10 @@ final class Pipeline implements AutoCloseable {
           addPicture(picture, frame.bytes(), picture.timestampUs());
         }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
+        long durationUs = sound.sampleCount() * 1_000_000L / Packager.SAMPLE_RATE;
+        soundUs += durationUs;
         if (sound.timestampUs() > latestPictureUs) {
-          picturelessUs.addAndGet(sound.sampleCount() * 1_000_000L / Packager.SAMPLE_RATE);
+          picturelessUs.addAndGet(durationUs);
         }
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
       } else if (frame.event() instanceof DecoderLog.FragmentHeader) {
@@ -229,37 +237,31 @@ final class Pipeline implements AutoCloseable {
   private boolean isUntimed() {
     if (untimed == null) {
       SourceDescription source = decoder.getSource();
+      boolean mayBeRecording = input.url().startsWith("http") && !source.format().equals("mpjpeg");
       untimed =
           input.stallTimeout() != null
               && source.isUntimed()
-              && (source.format().equals("mpjpeg") || !hasSize());
+              && !(mayBeRecording && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT));
     }
     return untimed;
   }
 
   /**
-   * Without a duration, only another request tells a recording from a live source. That is not made
-   * for a short offset between the tracks, nor after a failure.
+   * Without a duration, only its speed tells a recording from a live source. A second request would
+   * disturb a camera that serves one client.
    */
-  private boolean isRecording(long stillUs) {
+  private boolean isRecording() {
     SourceDescription source = decoder.getSource();
     if (!input.live() || source.durationUs() > 0 || source.isSegmented()) {
       return !input.live() || decoder.isFinite();
     }
-    boolean probed =
-        decoder.hasEnded()
-            ? decoder.isExhausted() && !decoder.hasEndedPrematurely()
-            : stillUs > Synchroniser.MAX_GAP_US;
-    return probed && !closed && input.stallTimeout() != null && hasSize();
-  }
-
-  private boolean hasSize() {
-    if (sizeKnown == null) {
-      sizeKnown =
-          input.url().startsWith("http")
-              && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT);
+    boolean fast =
+        input.url().startsWith("http") && 2 * sourceWaitUs < Math.max(soundUs, pictureUs);
+    if (fast) {
+      // The time that the still period takes is no lag.
+      overloadGuard = null;
     }
-    return sizeKnown;
+    return fast;
   }
 
   private void handleWait(long waitedUs) {
@@ -285,7 +287,7 @@ final class Pipeline implements AutoCloseable {
 
   private boolean isOverloaded(long sourceTimeUs) {
     Duration maxLag = decoder.getStallTimeout();
-    if (maxLag == null || decoder.isFinite() || Boolean.TRUE.equals(sizeKnown)) {
+    if (maxLag == null || decoder.isFinite()) {
       return false;
     }
     if (overloadGuard == null) {

@@ -3,7 +3,7 @@ package org.gareplay.server.ingest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,7 @@ final class Synchroniser {
   private @Nullable FragmentTracker fragments;
   private boolean skipping;
   private long maxStillUs;
-  private LongPredicate recorded = stillUs -> false;
+  private BooleanSupplier recorded = () -> false;
 
   Synchroniser(boolean live) {
     this.live = live;
@@ -77,9 +77,9 @@ final class Synchroniser {
 
   /**
    * Declares an operator's source, which may be a recording with still periods of any length.
-   * {@code test} decides that for each possible one, given its duration in microseconds.
+   * {@code test} decides that for each possible one.
    */
-  void expectRecording(LongPredicate test) {
+  void expectRecording(BooleanSupplier test) {
     recorded = test;
   }
 
@@ -137,7 +137,7 @@ final class Synchroniser {
       audio.writeAudio(started.timeline(), started.audio());
       started.audio().flush();
     }
-    if (audio.isHalfFull() && recorded.test(Long.MAX_VALUE)) {
+    if (audio.isHalfFull() && recorded.getAsBoolean()) {
       audio.growQueue();
     }
   }
@@ -146,7 +146,7 @@ final class Synchroniser {
     Output started = Objects.requireNonNull(output);
     VideoTimeline timeline = started.timeline();
     long leadUs = timestampUs - audio.getPendingStartUs(timestampUs);
-    if (previousPicture == null && leadUs > MIN_AUDIO_LEAD_US && isRecorded(leadUs)) {
+    if (previousPicture == null && leadUs > MIN_AUDIO_LEAD_US && isRecorded()) {
       timeline.startSpan(timestampUs - leadUs);
     }
     long maxGapUs =
@@ -193,19 +193,19 @@ final class Synchroniser {
                 + audio.getPendingDurationUs(lastPictureUs, Long.MAX_VALUE));
     long declaredUs = declaredEndUs - lastPictureUs;
     long stillUs = Math.max(soundUs, declaredUs <= maxStillUs ? declaredUs : 0);
-    boolean kept = stillUs > 2 * MIN_AUDIO_LEAD_US && isRecorded(stillUs);
+    boolean kept = stillUs > 2 * MIN_AUDIO_LEAD_US && isRecorded();
     StillWriter still =
         output.startStill(previousPicture, output.timeline().finishPictures(kept ? stillUs : 0));
     audio.finishAudio(output.timeline(), still);
     still.finishStill();
   }
 
-  private boolean isRecorded(long stillUs) {
-    return !live || recorded.test(stillUs);
+  private boolean isRecorded() {
+    return !live || recorded.getAsBoolean();
   }
 
   private long getMaxGapUs(long fromUs, long toUs) {
-    if (toUs <= fromUs + MAX_GAP_US || !isRecorded(toUs - fromUs)) {
+    if (toUs <= fromUs + MAX_GAP_US || !isRecorded()) {
       return MAX_GAP_US;
     }
     return Math.max(

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gareplay.media.CaptureChunk;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,23 @@ class HttpRecordingTest {
     byte[] file = Files.readAllBytes(createRecording(32, "between(t,2,3)+between(t,18,20)", muxer));
     try (TestWebServer server = new TestWebServer(false, name -> file)) {
       assertThat(describeTone(server.getUrl("slides"))).contains(TONE.repeat(31));
+    }
+  }
+
+  /** A live camera whose first key frame is late looks like this, and may serve only one client. */
+  @Test
+  void makesNoSecondRequestForAStillPeriod() throws IOException {
+    byte[] file = Files.readAllBytes(createRecording(8, "between(t,2,3)+gte(t,6)", "mpegts"));
+    AtomicInteger requestCount = new AtomicInteger();
+    try (TestWebServer server =
+        new TestWebServer(
+            true,
+            name -> {
+              requestCount.incrementAndGet();
+              return file;
+            })) {
+      assertThat(describeTone(server.getUrl("camera"))).contains(TONE);
+      assertThat(requestCount).hasValue(1);
     }
   }
 
