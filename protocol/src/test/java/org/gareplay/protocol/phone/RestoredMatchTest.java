@@ -1,5 +1,8 @@
 package org.gareplay.protocol.phone;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.gareplay.media.StreamFormat;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -39,6 +42,31 @@ class RestoredMatchTest {
     assertThat(phone.listOutcomes()).hasSize(4).containsOnly(Outcome.FULL);
     assertThat(phone.fetchedClipIndexes).containsExactly(0, 1, 2);
     assertThat(phone.failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 100", "2000, 700", "2000, 1300", "2000, 1900", "200, 100", "200, 1300"})
+  void shouldOmitNoOutcomeIfTheRestoredMatchContinuesTheNumbers(int segmentMs, int offsetMs) {
+    origin.format = new StreamFormat(segmentMs, 2000, List.of(4000));
+    origin.publishDirectory(false);
+    TestPhone viewer = network.enrolViewers(5).get(0);
+    network.streamSegments(6000 / segmentMs);
+    origin.running = false;
+    network.runFor(8 * SECOND_US + 1000L * offsetMs);
+
+    origin.running = true;
+    origin.restoreBackupWithSchedules();
+    network.runFor(SECOND_US);
+    for (int count = 0; count < 11_000 / segmentMs; count++) {
+      viewer.receiveRecord(origin.publishSegment(origin.captureSegment()).record());
+    }
+    network.streamSegments(6000 / segmentMs);
+
+    int firstNumber = viewer.playouts.get(0).segment();
+    assertThat(viewer.playouts)
+        .map(TestPhone.Playout::segment)
+        .hasSizeGreaterThan(18_000 / segmentMs)
+        .isEqualTo(IntStream.range(firstNumber, firstNumber + viewer.playouts.size()).boxed().toList());
   }
 
   @Test

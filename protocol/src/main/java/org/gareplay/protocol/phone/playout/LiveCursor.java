@@ -42,6 +42,7 @@ final class LiveCursor {
   private final int minNumber;
 
   private int earlierResumeNumber;
+  private boolean watchedThroughRestore;
   private int nextNumber;
 
   private boolean started;
@@ -91,9 +92,14 @@ final class LiveCursor {
     stream = update;
   }
 
-  /** Continues after the outcomes from before a restore, unless that would cost later video. */
-  void setEarlierResumeNumber(int number) {
+  /**
+   * Continues after the outcomes from before a restore, unless that would cost later video.
+   *
+   * @param watched whether the phone watched this stream at the restore, so that the next outcome is for {@code number} itself
+   */
+  void setEarlierResumeNumber(int number, boolean watched) {
     earlierResumeNumber = number;
+    watchedThroughRestore = watched && number > 0;
   }
 
   void onTimeline(Timeline timeline) {
@@ -166,6 +172,9 @@ final class LiveCursor {
     nextNumber = started ? nextNumber : findFirstNumber();
     if (informedAtUs != Times.FOREVER_US) {
       positioned = schedule.hasGrid();
+      if (watchedThroughRestore && nextNumber == earlierResumeNumber) {
+        firstReportedNumber = Math.min(firstReportedNumber, nextNumber);
+      }
       minSkipUs = findMinSkipUs(informedAtUs);
       Timeline.Stream progress = records.getTimeline().findStream(stream.streamId());
       if (progress != null) {
@@ -212,6 +221,9 @@ final class LiveCursor {
   private int findFirstNumber() {
     long watchedSinceMs = clock.getEarliestTimeUs(watchedSinceUs) / 1000;
     int currentNumber = schedule.getNumberAt(clock.getEarliestTimeUs(timer.getNowUs()) / 1000);
+    if (watchedThroughRestore && earlierResumeNumber <= currentNumber) {
+      return earlierResumeNumber;
+    }
     int lowest =
         Math.max(minNumber, earlierResumeNumber <= currentNumber ? earlierResumeNumber : 0);
     int first = Math.max(lowest, schedule.getNumberAt(watchedSinceMs));

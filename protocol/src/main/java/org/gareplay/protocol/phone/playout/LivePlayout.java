@@ -130,6 +130,7 @@ public final class LivePlayout {
   }
 
   private void resolveStream() {
+    int previousStreamId = getStreamId();
     selectMatch(records.getDirectory());
     Directory.Entry stream =
         streamName == null ? null : records.getDirectory().findStream(streamName);
@@ -141,7 +142,7 @@ public final class LivePlayout {
     } else {
       int minNumber = resumeNumbers.getOrDefault(stream.streamId(), 0);
       cursor = new LiveCursor(stream, minNumber, watchedSinceUs, timer, clock, cache, records);
-      cursor.setEarlierResumeNumber(earlierResumeNumbers.getOrDefault(stream.streamId(), 0));
+      cursor.setEarlierResumeNumber(earlierResumeNumbers.getOrDefault(stream.streamId(), 0), stream.streamId() == previousStreamId);
     }
   }
 
