@@ -1,18 +1,18 @@
 package org.gareplay.protocol.phone;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.gareplay.media.StreamFormat;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A running phone drops what it holds when a restore makes the origin use numbers again. */
@@ -66,7 +66,8 @@ class RestoredMatchTest {
     assertThat(viewer.playouts)
         .map(TestPhone.Playout::segment)
         .hasSizeGreaterThan(18_000 / segmentMs)
-        .isEqualTo(IntStream.range(firstNumber, firstNumber + viewer.playouts.size()).boxed().toList());
+        .isEqualTo(
+            IntStream.range(firstNumber, firstNumber + viewer.playouts.size()).boxed().toList());
   }
 
   @Test

@@ -95,7 +95,8 @@ final class LiveCursor {
   /**
    * Continues after the outcomes from before a restore, unless that would cost later video.
    *
-   * @param watched whether the phone watched this stream at the restore, so that the next outcome is for {@code number} itself
+   * @param watched whether the phone watched this stream at the restore, so that the next outcome
+   *     is for {@code number} itself
    */
   void setEarlierResumeNumber(int number, boolean watched) {
     earlierResumeNumber = number;

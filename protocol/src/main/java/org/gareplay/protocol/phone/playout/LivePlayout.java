@@ -142,7 +142,9 @@ public final class LivePlayout {
     } else {
       int minNumber = resumeNumbers.getOrDefault(stream.streamId(), 0);
       cursor = new LiveCursor(stream, minNumber, watchedSinceUs, timer, clock, cache, records);
-      cursor.setEarlierResumeNumber(earlierResumeNumbers.getOrDefault(stream.streamId(), 0), stream.streamId() == previousStreamId);
+      cursor.setEarlierResumeNumber(
+          earlierResumeNumbers.getOrDefault(stream.streamId(), 0),
+          stream.streamId() == previousStreamId);
     }
   }
 
