@@ -5,7 +5,7 @@
 - **Method:** Campaign seeds with at most 60 phones and a fault of a phone, cut a few seconds after the last such fault, with sampled payloads. The causes were traced on 324 seeds from 810,001.
   The table has 238 other seeds from 815,001. Their first traces led to one change, the copy for each deputy. Both rows use the clock for [quiet scenes](bug-quiet-scene-failover.md).
 - **Open:** The gain is within the noise: every change to the protocol redraws which seeds miss, and four builds in between had 14, 10, 13 and 10 such seeds. The later row also includes the fixes to recovery.
-- **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink`.
+- **Test:** Expected to fail: `LostSubstituteTest.shouldReplaceBothHeadAndDeputyOverSlowLink` and `RelayFaultTest.headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond`.
 
 | Build | Losses | Late failovers | Seeds with one | False takeovers | `motion_share` | `played_mbps` |
 |---|---|---|---|---|---|---|
@@ -50,5 +50,32 @@ The table has the 238 seeds above, whose traces guided the changes. The gain is 
 | b1aa4f08 | 872 | 26 | 13 | 420 | 0.874 | 2.21 |
 | 54e732d5, with the fixes to recovery | 870 | 15 | 10 | 420 | 0.883 | 2.23 |
 
-Of 67 unseen seeds, 960011, 960025, 960185, 960248 and 960398 missed failover. They are untraced, as are `overlapping-clips:short` (1,656 ms) and a tower cut of three heads at a delay of 80 to 160 ms
-(up to 1.15 s in 4 of 50 seeds, against 2 at b1aa4f08). No remaining miss was shown to be unavoidable. The [overcrowded channel](bug-k3-overcrowded-channel.md) is mostly fixed.
+The [overcrowded channel](bug-k3-overcrowded-channel.md) is mostly fixed.
+
+## The final protocol
+
+All runs are of 92a79495, in virtual time with sampled payloads. It has the fixes for [slow heads](bug-slow-handover-delays-failover.md), [copies](bug-standby-without-copies-takes-over.md) and [forged feedback](bug-forged-feedback-delays-failover.md).
+
+| Runs | Count | With a late failover | Slowest other failover |
+|---|---|---|---|
+| The brief's venue: crash | 40 | 0 | 339 ms |
+| Cut | 40 | 0 | 822 ms |
+| Drained battery; walk | 40; 40 | 0 | Handed over in time |
+| `congested-edge-crash`, seeds 1 to 8 in three formats | 24 | **1** (`short`, seed 3: 1.56 s) | |
+| The same for 36 s, with the last pause at 28.9 s, inside the change of edge | 24 | **5**: that one, and four at the pause | |
+| `overlapping-clips:short`, seeds 1 to 6, for 54 s | 6 | **1** (seed 4: 1.34 s) | 419 ms |
+| Seeds 960011, 960025, 960185, 960248 and 960398, which were late before | 5 | **2** (960011 and 960185) | 848 ms |
+
+In the 160 runs of the brief's venue, no healthy seated phone skipped a segment or played only its key layer.
+Just before that build's fixes to recovery, 11 of the 238 seeds above had a late failover, against 10 at c5671ae0, so **those fixes did not lower the rate in random venues**.
+`overlapping-clips:short` holds on its own seed; its miss of 1,656 ms repeated neither at 54e732d5 nor at c5671ae0.
+
+| Traced cause | Runs | Note |
+|---|---|---|
+| The lost heads and direct downloads hold all downloader slots for a second | `overlapping-clips` 4, 960011, 960185, 815883, 818617 | The replacement is appointed in time, but can only recode. The edge cannot tell a crash from a stall that will deliver its queue, so an earlier slot could collapse the tower. |
+| A starved tower brings the replacement few stripes, or late ones | `congested-edge-crash` 3, 816617, 817841 | |
+| In a quiet scene, the replacement has only a few useful frames | 815201, 815715, 818179 | |
+| A head arrives from the other edge and takes the lease of one that has just failed | The four pauses above | It was already transmitting, so the block gains no sender. The failed head's last evidence precedes its term as a former holder, so it gets no deputy. |
+
+**Attempt for the change of edge.** Beginning that term 360 ms earlier when the successor is adopted (`LeaseTable.handOverLease`) brought three of the four pauses to 0.82 to 0.86 s.
+It came after the protocol's last full checks had begun, and is not included.

@@ -44,4 +44,4 @@ Seeds 1 to 3, alternately with 1b9a51d0 on an idle machine. Every segment played
 | `wait_p99_ms` | 192 to 195 | 188 to 198 |
 | `tower_copies` | 0.196 to 0.199 | 0.196 |
 | `control_airtime_share` | 0.0165 to 0.0169 | 0.0170 to 0.0174 |
-| `false_takeovers` | 0 | 5 to 6, not traced |
+| `false_takeovers` | 0 | 5 to 6; [none since](bug-rotation-after-video-stops.md) |

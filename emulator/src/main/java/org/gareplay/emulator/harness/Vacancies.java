@@ -70,6 +70,9 @@ final class Vacancies {
   /** The phones that have started as heads, and have not been lost since. */
   private final Set<Integer> healthyHeads = new HashSet<>();
 
+  /** The phones that have been appointed, and have not started since. */
+  private final Set<Integer> appointees = new HashSet<>();
+
   private final Predicate<ShareTrial> isOutOfRange;
 
   Vacancies(Predicate<ShareTrial> isOutOfRange) {
@@ -84,6 +87,7 @@ final class Vacancies {
 
   void onHeadStarted(int phone) {
     healthyHeads.add(phone);
+    appointees.remove(phone);
   }
 
   void onHeadLost(int phone) {
@@ -115,6 +119,9 @@ final class Vacancies {
 
   void setPredecessor(int phone, int predecessor) {
     predecessors.put(phone, predecessor);
+    if (appointees.contains(predecessor)) {
+      healthyHeads.remove(predecessor); // Its start belongs to an earlier term.
+    }
   }
 
   boolean isSuccessor(int phone, int predecessor) {
@@ -135,6 +142,7 @@ final class Vacancies {
    * Unless the protocol names another, an appointee succeeds a healthy head that was just removed.
    */
   void onAppointed(long timeUs, int phone, int cluster) {
+    appointees.add(phone);
     Deque<HealthyRemoval> removals = healthyRemovalsByCluster.get(cluster);
     if (removals != null) {
       removals.removeIf(removal -> timeUs - removal.timeUs() > HeadRoles.REACTION_US);

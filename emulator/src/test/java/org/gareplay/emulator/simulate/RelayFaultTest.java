@@ -8,6 +8,7 @@ import org.gareplay.emulator.campaign.ScenarioGenerator;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.phone.Outcome;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -204,6 +205,43 @@ class RelayFaultTest extends SimulationFixture {
             "streams=[{'name':'live','mbps':1,'segment_ms':200}]",
             "events=[{'at_s':8.18,'target':{'role':'head','count':3},'action':'cut','links':['tower']}]",
             "tower={'downloader_limit':8,'delay_ms':[80,160]}"));
+  }
+
+  /** The first appointee is a former head, and hands over again before the video returns. */
+  @Test
+  void headThatCrashesWithoutVideo_isReplacedByTheSuccessorOfItsSuccessor() throws IOException {
+    runScenario(
+        readScenario(
+            "cluster",
+            "seed=5",
+            "warmup_s=5",
+            "duration_s=24",
+            "origin={'replicas':1}",
+            "layout=[{'shape':'disc','radius_m':6,'phones':10}]",
+            "streams=[{'name':'live','mbps':0.2,'segment_ms':200}]",
+            "events=[{'at_s':8,'duration_s':6,'action':'cut','links':['origin'],'target':{'role':'camera'}},{'at_s':[9,13.5],'action':'crash','target':{'role':'head','count':1}}]"));
+  }
+
+  @Test
+  @Tag("long-simulation")
+  @ExpectedToFail("A head that arrives from the other edge takes the lease, and adds no sender")
+  void headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond() throws IOException {
+    String renditions = "'segment_ms':2000,'renditions_mbps':";
+    runSampledScenario(
+        readScenario(
+            "cluster",
+            "seed=5",
+            "duration_s=35",
+            "layout=[{'shape':'grid','columns':3,'rows':2,'width_m':8,'height_m':8,'phones':[70,40,25]}]",
+            "streams=[{'name':'live','mbps':3," + renditions + "[2.4,1.8,1.2,0.6,0.3]}]",
+            "clips=[{'name':'upload','at_s':11,'duration_s':20,'audience':0.3,'median_delay_s':3,"
+                + renditions
+                + "[3.2,2.4,1.6,0.8,0.4]}]",
+            "events=[{'at_s':10,'action':'set','values':{'tower.sector_mbps':6},'duration_s':30},"
+                + "{'at_s':14.2,'action':'pause','duration_s':3,'target':{'role':'head','count':1}},"
+                + "{'at_s':19.1,'action':'crash','duration_s':3,'target':{'role':'edge','count':1}},"
+                + "{'at_s':25.3,'action':'crash','wipe':true,'duration_s':[0.5,3],'target':{'role':'edge'}},"
+                + "{'at_s':28.9,'action':'pause','recover':true,'duration_s':4,'target':{'role':'head','count':2}}]"));
   }
 
   @Test
