@@ -4,7 +4,7 @@
 
 **Cause.** Timelines that advance in real time confirmed the clock, even though the round trip had left seconds open.
 
-**Fix.** After a round trip of over 1 s, a segment plays only if its deadline has not passed by the upper bound of that round trip. Live video needs a key, and so a round trip.
+**Fix.** After a round trip of over 1 s, a segment plays only if its deadline has not passed by the upper bound of that round trip. Live video needs a key, and so a round trip. The check [now applies to every round trip](bug-delayed-records-play-late.md).
 
 **Test.** `TimeRelayTest.shouldNotPlayPacedReplayAfterItsDeadline`.
 
