@@ -176,9 +176,10 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
   long getIndexedEndUs() {
-    return source.format().equals("mov") && !log.hasAuxiliaryTrack() && !process.hasLoggedError()
-        ? source.durationUs()
-        : 0;
+    if (!source.format().equals("mov") || process.hasLoggedError()) {
+      return 0;
+    }
+    return log.hasAuxiliaryTrack() ? input.videoEndUs() : source.durationUs();
   }
 
   SourceDescription getSource() {
@@ -236,7 +237,7 @@ final class Decoder implements AutoCloseable {
       ended = true;
       throw e;
     }
-    trackLost = trackLost || tracks.isVideoReplaced() || log.hasLaterVideo();
+    trackLost = tracks.hasLostTrack() || log.hasLaterVideo();
     exhausted = true;
     ended = true;
     process.checkExit(input);
@@ -296,7 +297,6 @@ final class Decoder implements AutoCloseable {
     if (problem != null && stallTimeout != null && !isFinite()) {
       throw new InvalidVideoException(input.name() + problem);
     }
-    trackLost = trackLost || problem != null;
     if (event instanceof DecoderLog.Picture picture) {
       recordTimestamp(picture.timestampUs());
       pictureDecoded = true;
@@ -324,7 +324,7 @@ final class Decoder implements AutoCloseable {
       boolean untyped =
           stallTimeout != null
               && input.audioStream() != null
-              && log.mayHideAudioTrack(Math.max(1, input.audioTrack()));
+              && log.mayHideAudioTrack(Math.max(1, input.audioTrack()), input.listening());
       if (untyped && !input.hasProgramStreamProbe()) {
         throw new InvalidVideoException(input.name() + UNTYPED_AUDIO);
       }

@@ -151,6 +151,8 @@ final class DecoderLog {
   private boolean untypedPrivateTrack;
   private int programCount;
   private boolean unreadVideo;
+  private boolean headerRead;
+  private boolean trackAddedAfterHeader;
   private int audioHash;
   private int wrongNonceCount;
   private double framesPerSecond;
@@ -180,19 +182,20 @@ final class DecoderLog {
   }
 
   /**
-   * Returns whether audio track {@code number}, from 1, may be one that the probe has not typed.
+   * Returns whether audio track {@code number}, from 1, may be one that the probe has not typed. A
+   * private track may also be data, for which no sender is disconnected.
    */
-  boolean mayHideAudioTrack(int number) {
+  boolean mayHideAudioTrack(int number, boolean listening) {
     return untypedLatmIndex < number
-        || (untypedPrivateTrack && source.audioIndexes().size() < number);
+        || (untypedPrivateTrack && !listening && source.audioIndexes().size() < number);
   }
 
   /**
-   * Returns whether the only program has a further video track of which the probe got no packet.
+   * Returns whether the only program gains a further video track of which the probe got no packet.
    * ffmpeg declares such a track when it reads the end of a file for its duration.
    */
   boolean hasLaterVideo() {
-    return unreadVideo && programCount == 1;
+    return unreadVideo && trackAddedAfterHeader && programCount == 1;
   }
 
   /** Returns an empty audio source. As the second input, it ends the first one's description. */
@@ -263,6 +266,8 @@ final class DecoderLog {
       source = source.withLine(line);
       parseProbedTrack(line);
       programCount += line.startsWith("[info]   Program ") ? 1 : 0;
+      headerRead |= line.contains("Before avformat_find_stream_info");
+      trackAddedAfterHeader |= headerRead && line.contains(" stream_type=");
       unreadVideo |= source.videoCount() > 1 && line.contains("], 0, 1/90000: Video: ");
       auxiliaryTrack = auxiliaryTrack || line.contains(": Subtitle: ") || line.contains(": Data: ");
       if (line.contains(": Audio: ")) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param live whether frames arrive as they are captured, so that a wait for audio adds delay
  * @param stallTimeout the longest wait between two pictures; unlimited if null
  * @param listening whether the source connects to ffmpeg, at any time
+ * @param videoEndUs the timestamp at which a file's headers end its picture, or 0
  */
 record Input(
     String name,
@@ -35,7 +36,8 @@ record Input(
     AudioChannels audioChannels,
     boolean live,
     @Nullable Duration stallTimeout,
-    boolean listening) {
+    boolean listening,
+    long videoEndUs) {
   static final String FIRST_VIDEO = "0:V:0";
 
   /** Selects the first audio track, if there is one. */
@@ -75,7 +77,8 @@ record Input(
         AudioChannels.FIRST_PAIR,
         live,
         null,
-        false);
+        false,
+        0);
   }
 
   Input withAudio(@Nullable String stream, AudioChannels channels) {
@@ -134,7 +137,8 @@ record Input(
         channels,
         live,
         stallTimeout,
-        listening);
+        listening,
+        videoEndUs);
   }
 
   Input withStallTimeout(Duration timeout, boolean passive) {
@@ -150,7 +154,25 @@ record Input(
         audioChannels,
         live,
         timeout,
-        passive);
+        passive,
+        videoEndUs);
+  }
+
+  Input withVideoEnd(long endUs) {
+    return new Input(
+        name,
+        trusted,
+        options,
+        decoderOptions,
+        url,
+        videoStream,
+        audioStream,
+        audioTrack,
+        audioChannels,
+        live,
+        stallTimeout,
+        listening,
+        endUs);
   }
 
   Input withOptions(List<String> additionalOptions) {
@@ -174,7 +196,8 @@ record Input(
         audioChannels,
         live,
         stallTimeout,
-        listening);
+        listening,
+        videoEndUs);
   }
 
   /** Returns the options and the URL in a new mutable list. */

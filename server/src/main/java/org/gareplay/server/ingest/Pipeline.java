@@ -247,16 +247,18 @@ final class Pipeline implements AutoCloseable {
   }
 
   /**
-   * Without a duration, only its speed tells a recording from a live source. A second request would
-   * disturb a camera that serves one client.
+   * Without a size and a duration, only its speed tells a recording from a live source. A second
+   * request would disturb a camera that serves one client.
    */
   private boolean isRecording() {
     SourceDescription source = decoder.getSource();
-    if (!input.live() || source.durationUs() > 0 || source.isSegmented()) {
-      return !input.live() || decoder.isFinite();
+    if (!input.live() || decoder.isDownload()) {
+      return true;
     }
     boolean fast =
-        input.url().startsWith("http") && 2 * sourceWaitUs < Math.max(soundUs, pictureUs);
+        input.url().startsWith("http")
+            && (source.durationUs() == 0 ? !source.isSegmented() : decoder.isFinite())
+            && 2 * sourceWaitUs < Math.max(soundUs, pictureUs);
     if (fast) {
       // The time that the still period takes is no lag.
       overloadGuard = null;

@@ -54,9 +54,13 @@ final class TrackMonitor {
         : null;
   }
 
-  /** Returns whether the pictures have ended where another video track began. */
-  boolean isVideoReplaced() {
-    return awaitedPictureCount > 0;
+  /** Returns, at the end of a recording, whether a track has stopped at a sign of a change. */
+  boolean hasLostTrack() {
+    return awaitedPictureCount > 0
+        || excessVideoErrorCount > MAX_EXCESS_ERROR_COUNT
+        || (audioSelected
+            && silentPictureCount > SILENT_PICTURE_COUNT
+            && (audioAdded || (audioDecoded && awaitedSoundCount > 0)));
   }
 
   private void countEvent(DecoderLog.Event event) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pixelAspect a pixel's width over its height
  * @param transposed whether the picture is shown turned by a quarter
  * @param minDurationSeconds a lower bound that timestamp jumps do not affect; 0 if unknown
+ * @param endSeconds the timestamp at which the picture ends; 0 if unknown
  * @param audioStream the argument of {@code -map} for the best decodable audio track, if any
  * @param surround whether that track is compressed 5.1, whose centre channel has the speech
  * @param seekable whether ffmpeg finds the first key frame again, which it misses in MPEG-TS,
@@ -26,6 +27,7 @@ record VideoProbe(
     double pixelAspect,
     boolean transposed,
     double minDurationSeconds,
+    double endSeconds,
     @Nullable String audioStream,
     boolean surround,
     boolean seekable) {
@@ -96,6 +98,7 @@ record VideoProbe(
     // The other containers declare one aspect ratio.
     return input
         .withAudio(audioStream, channels)
+        .withVideoEnd(Math.round(endSeconds * 1e6))
         .withDecoderOptions(seekable ? List.of() : AspectRatioOptions.getOptions());
   }
 
@@ -119,6 +122,7 @@ record VideoProbe(
         Math.min(
             stream.path("duration").asDouble(),
             frameCount == UNKNOWN_AVI_FRAME_COUNT ? 0 : frameCount / framesPerSecond),
+        stream.path("start_time").asDouble() + stream.path("duration").asDouble(),
         audio.isMissingNode() ? null : "0:" + audio.path("index").asInt(),
         audio.path("channel_layout").asText().startsWith("5.1")
             && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()),

@@ -333,6 +333,61 @@ class SourceRecoveryTest {
   }
 
   @Test
+  void acceptsAFileWhoseAudioPausesAfterNewTables() throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(createStream(6, "-f mpegts"));
+    stream.write(createStream(5, "-af atrim=3 -output_ts_offset 6 -tables_version 1 -f mpegts"));
+    Path file = Files.write(directory.resolve("stream"), stream.toByteArray());
+
+    assertThat(TestVideos.normaliseUpload(file).getDurationMs()).isBetween(10_900, 11_200);
+  }
+
+  @Test
+  void acceptsAFileWithAnUnusedVideoTrack() throws IOException {
+    byte[] stream = createStream(6, "-map 0 -map 1 -map 0 -f mpegts");
+    ByteArrayOutputStream filtered = new ByteArrayOutputStream();
+    for (int offset = 0; offset < stream.length; offset += 188) {
+      int pid = (stream[offset + 1] & 0x1f) << 8 | (stream[offset + 2] & 0xff);
+      filtered.write(stream, offset, pid == 0x102 ? 0 : 188);
+    }
+    Path file = Files.write(directory.resolve("stream"), filtered.toByteArray());
+
+    assertThat(TestVideos.normaliseUpload(file).getDurationMs()).isBetween(5900, 6200);
+  }
+
+  @Test
+  void keepsTheLastPictureBesideAChapterTrack() throws IOException {
+    Path chapters =
+        Files.writeString(
+            directory.resolve("chapters"),
+            ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/1\nSTART=0\nEND=9\ntitle=a\n");
+    Path upload =
+        TestVideos.createVideo(
+            directory.resolve("upload.mp4"),
+            "-f lavfi -i testsrc=s=160x90:r=1/3:d=9 -i %s -map_chapters 1 ".formatted(chapters)
+                + TestVideos.H264);
+
+    assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isGreaterThan(8900);
+  }
+
+  @Test
+  void keepsASenderWithAnIdleDataTrack() throws Exception {
+    byte[] stream = createStream(3, "-af atrim=2.9 -c:a mp2 -mpegts_m2ts_mode 1 -f mpegts");
+    int port = LiveSourceTest.findFreePort();
+    try (Pipeline pipeline =
+        new Pipeline(
+            new CameraInput("tcp://127.0.0.1:" + port + "?listen=1", null, false).resolveInput(),
+            TestVideos.SMALL_FORMAT)) {
+      TransportTest.awaitBinding("tcp", port);
+      try (Socket sender = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        sender.getOutputStream().write(stream);
+
+        assertThat(pipeline.readChunk()).isNotNull();
+      }
+    }
+  }
+
+  @Test
   void ignoresTheDurationOfATimecodeTrack() throws IOException {
     createStream(8, "-timecode 10:00:00:00 -f mov");
     Path upload =
