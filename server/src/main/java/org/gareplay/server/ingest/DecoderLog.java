@@ -79,8 +79,10 @@ final class DecoderLog {
   private static final Pattern SKIPPED_SEGMENT =
       Pattern.compile(
           FfmpegProcess.LOG_CONTEXT
-              + "\\[warning] (Failed to open (segment|fragment)|skipping \\d+ segments ahead)");
+              + "\\[warning] (Failed to open segment|skipping \\d+ segments ahead)");
 
+  private static final String HTTP_REQUEST = "[debug] request: GET ";
+  private static final String MISSING_DASH_SEGMENT = "[warning] Failed to open fragment";
   private static final String FRAGMENT_HEADER = ", using it for dts";
 
   /** libsrt writes to standard error itself. */
@@ -155,6 +157,10 @@ final class DecoderLog {
   private boolean trackAddedAfterHeader;
   private int audioHash;
   private int wrongNonceCount;
+
+  /** Since the latest missing DASH segment. */
+  private int requestCount;
+
   private double framesPerSecond;
   private long timestampUs;
   private @Nullable String pixelFormat;
@@ -228,6 +234,14 @@ final class DecoderLog {
       listener.accept(new PrematureEnd(end.group("truncation") != null));
     } else if (SKIPPED_SEGMENT.matcher(line).lookingAt()) {
       listener.accept(new SkippedSegment());
+    } else if (line.contains(HTTP_REQUEST)) {
+      requestCount++;
+    } else if (line.contains(MISSING_DASH_SEGMENT)) {
+      // With a timeline, ffmpeg also reloads the manifest, and then requests the same segment.
+      if (requestCount == 1) {
+        listener.accept(new SkippedSegment());
+      }
+      requestCount = 0;
     }
     if (!opened) {
       parseDescription(line);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DecoderLogTest {
   private static final String SOUND =
@@ -61,5 +63,20 @@ class DecoderLogTest {
     log.parseLine("[info] Input #0, flv, from 'pipe:0':");
     log.parseLine("[info] Input #1, lavfi, from '" + log.getSecondInput() + "':");
     events.clear();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"chunk.m4s,30", "live.mpd chunk.m4s,0"})
+  void reportsAMissingDashSegmentUnlessTheManifestIsReloaded(String paths, int expectedCount) {
+    List<DecoderLog.Event> reported = new ArrayList<>();
+    DecoderLog dashLog = new DecoderLog(reported::add);
+    for (int attempt = 0; attempt < 30; attempt++) {
+      for (String path : paths.split(" ", -1)) {
+        dashLog.parseLine("[http @ 0x1] [debug] request: GET /" + path + " HTTP/1.1");
+      }
+      dashLog.parseLine("[dash @ 0x2] [warning] Failed to open fragment of playlist");
+    }
+
+    assertThat(reported).hasSize(expectedCount);
   }
 }
