@@ -21,11 +21,18 @@ final class TrackMonitor {
   /** The decoder may still hold so many pictures of a track that has been replaced. */
   private static final int RECOVERY_PICTURE_COUNT = 40;
 
+  /** An AAC frame at 8 kHz lasts 8 pictures at 60 per second. */
+  private static final int MAX_PICTURES_PER_SOUND = 10;
+
   private final boolean audioSelected;
   private boolean pictureDecoded;
   private boolean audioDecoded;
   private boolean audioAdded;
   private int silentPictureCount;
+
+  /** Like {@link #silentPictureCount}, but not reset by a frame that a wrong decoder returns. */
+  private int uncoveredPictureCount;
+
   private int awaitedSoundCount;
   private int awaitedPictureCount;
   private int excessVideoErrorCount;
@@ -59,7 +66,7 @@ final class TrackMonitor {
     return awaitedPictureCount > 0
         || excessVideoErrorCount > MAX_EXCESS_ERROR_COUNT
         || (audioSelected
-            && silentPictureCount > SILENT_PICTURE_COUNT
+            && uncoveredPictureCount > SILENT_PICTURE_COUNT
             && (audioAdded || (audioDecoded && awaitedSoundCount > 0)));
   }
 
@@ -67,11 +74,13 @@ final class TrackMonitor {
     if (event instanceof DecoderLog.Picture) {
       pictureDecoded = true;
       silentPictureCount++;
+      uncoveredPictureCount = Math.min(2 * SILENT_PICTURE_COUNT, uncoveredPictureCount + 1);
       awaitedPictureCount = Math.max(0, awaitedPictureCount - 1);
       excessVideoErrorCount = Math.max(0, excessVideoErrorCount - 1);
     } else if (event instanceof DecoderLog.Sound) {
       audioDecoded = true;
       silentPictureCount = 0;
+      uncoveredPictureCount = Math.max(0, uncoveredPictureCount - MAX_PICTURES_PER_SOUND);
       awaitedSoundCount = Math.max(0, awaitedSoundCount - 1);
       excessAudioErrorCount = Math.max(0, excessAudioErrorCount - 1);
     } else if (event instanceof DecoderLog.UndeclaredAudio) {
