@@ -9,6 +9,7 @@
   all entries from the newest downwards through the heads, eight at a time, and takes the first for each name. Heads had fetched dropped entries, but never kept them to answer.
   Test: `LeakedKeyTest.shouldPlayAnOlderClipWithoutTheTower`, which failed before, and two tests of hidden withdrawals. 86 entries take under 8 s in virtual time.
   Unrequested clips stay unlisted: relisting them would make every head of the venue fetch the whole catalogue.
+  A broadcast of older entries cannot replace that, because one lost frame may hide a withdrawal. Pinned and recent official replays stay among the newest 64, the range that phones always promised to keep.
 - **Rejected:** Looking up every held clip: 40,000 phones would ask the tower for up to 1,024 entries each. Keeping entries that came from an edge: a forged one may have displaced their withdrawal. A hash chain needs the same fallback, and changes the log.
 - **Test:** `LeakedKeyTest`, `SignedStateTest.shouldDropAForgedClipEntryAfterARotation`, `CarriedAccessTest`, `TicketCommandTest.shouldCarryOnlyTokenRevocationsAndTheKeysRetirementIntoLaterMatches`.
 - **Cost:** Older clips leave the list as on a restarted phone, and cached video needs its manifests again. The carried rotation is one of the match's 255. A phone that has reached no edge still trusts the pinned key.

@@ -39,3 +39,6 @@ its own entry, which is the worst case. The unchanged programs then started on t
 
 The three-replica runs used the default heap of a host with 1 GiB, and publishing continued during the restart. By extrapolation, the log's limit
 of 2,000,000 segments needs about 520 MiB, against 350 before, so it now needs a host with 2 GiB. The manual had named no size, and now does.
+
+A log at that limit (1,999,899 segments, 4 million entries) was then measured with `-XX:MaxRAM=2g` and the launcher's defaults, on three loaded cores.
+A single replica led 36 s after its API started, and ran for 400 s. `match backup` took 255 s, `match restore` 326 s and `match new` 16 s, with at most 568 MiB after a full collection.
