@@ -7,5 +7,6 @@
   An operator's recording grows its queue up to half of the heap, and then fails.
 - **Failed attempt:** Repeating the last picture once the queue is full. The decoder holds the last pictures before a gap until the next ones arrive, and they then counted as a restart.
   Asking ffprobe for the size: the independent test of the fix showed that the second request interrupts a camera that serves one client.
-- **Test:** `HttpRecordingTest.makesNoSecondRequestForAStillPeriod`, `HttpRecordingTest.keepsStillPeriodsWithTheirSound`, `keepsAStillPeriodWhoseSoundExceedsTheQueue`.
-- **Cost:** A recording that declares no duration, and arrives more slowly, is still taken for a live source.
+  Keeping silent gaps of such a source too, which froze a live camera that starts with a backlog at its first timestamp jump.
+- **Test:** `HttpRecordingTest.skipsASilentJumpOfASourceWithoutADuration`, `HttpRecordingTest.makesNoSecondRequestForAStillPeriod`, `HttpRecordingTest.keepsStillPeriodsWithTheirSound`, `keepsAStillPeriodWhoseSoundExceedsTheQueue`.
+- **Cost:** A recording without a size and a duration may be a live source. It keeps only still periods with sound, and only if it arrives that fast.

@@ -46,11 +46,10 @@ final class Pipeline implements AutoCloseable {
   private @Nullable OverloadGuard overloadGuard;
   private @Nullable Boolean untimed;
 
-  /** The time spent waiting for the frames after the first, and each track's duration in them. */
+  /** The time spent waiting for frames since the first sound, and the duration of all sound. */
   private long sourceWaitUs;
 
   private long soundUs;
-  private long pictureUs;
 
   private long untimedPictureCount;
   private long latestPictureUs = Long.MIN_VALUE;
@@ -83,11 +82,12 @@ final class Pipeline implements AutoCloseable {
     startFilter = start == null ? null : new StartFilter(start);
     this.format = format;
     synchroniser = new Synchroniser(input.live());
-    if (input.trusted()) {
-      synchroniser.expectRecording(this::isRecording);
-    }
     rewindFilter = new RewindFilter(input.name());
     decoder = new Decoder(input, format);
+    if (input.trusted()) {
+      synchroniser.expectRecording(
+          this::isRecording, () -> decoder.isDownload() || decoder.getSource().sizeKnown());
+    }
     Thread thread = new Thread(this::runPipeline, "pipeline");
     thread.setDaemon(true);
     thread.start();
@@ -194,15 +194,13 @@ final class Pipeline implements AutoCloseable {
       latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
       synchroniser.setAudioAge(hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
       handleWait(frame.waitedUs());
-      sourceWaitUs += soundUs + pictureUs > 0 ? frame.waitedUs() : 0;
+      sourceWaitUs += soundUs > 0 ? frame.waitedUs() : 0;
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
         continue;
       }
       if (frame.event() instanceof DecoderLog.Picture picture) {
         latestPictureUs = picture.timestampUs();
         picturelessUs.set(0);
-        // A lower bound: the decoder passes up to about twice that rate.
-        pictureUs += 500_000 / format.maxFramesPerSecond();
         if (startFilter != null && !startFilter.admitPicture(picture.timestampUs())) {
           continue;
         }
@@ -258,7 +256,7 @@ final class Pipeline implements AutoCloseable {
     boolean fast =
         input.url().startsWith("http")
             && (source.durationUs() == 0 ? !source.isSegmented() : decoder.isFinite())
-            && 2 * sourceWaitUs < Math.max(soundUs, pictureUs);
+            && 2 * sourceWaitUs < soundUs;
     if (fast) {
       // The time that the still period takes is no lag.
       overloadGuard = null;

@@ -66,6 +66,7 @@ final class Synchroniser {
   private boolean skipping;
   private long maxStillUs;
   private BooleanSupplier recorded = () -> false;
+  private BooleanSupplier certainlyRecorded = () -> false;
 
   Synchroniser(boolean live) {
     this.live = live;
@@ -76,11 +77,13 @@ final class Synchroniser {
   }
 
   /**
-   * Declares an operator's source, which may be a recording with still periods of any length.
-   * {@code test} decides that for each possible one.
+   * Declares an operator's source, which may be a recording with still periods of any length. One
+   * that is only {@code likely} a recording, and not {@code certain}, keeps only those that have
+   * sound.
    */
-  void expectRecording(BooleanSupplier test) {
-    recorded = test;
+  void expectRecording(BooleanSupplier likely, BooleanSupplier certain) {
+    recorded = likely;
+    certainlyRecorded = certain;
   }
 
   /** Declares a container that has one timeline. Affects only a recording. */
@@ -208,10 +211,10 @@ final class Synchroniser {
     if (toUs <= fromUs + MAX_GAP_US || !isRecorded()) {
       return MAX_GAP_US;
     }
-    return Math.max(
-        maxStillUs,
-        audio.hasStarted()
-            ? MAX_GAP_US + audio.getPendingDurationUs(fromUs, toUs)
-            : MAX_SILENT_RECORDING_GAP_US);
+    long coveredUs = MAX_GAP_US + audio.getPendingDurationUs(fromUs, toUs);
+    if (live && !certainlyRecorded.getAsBoolean()) {
+      return coveredUs;
+    }
+    return Math.max(maxStillUs, audio.hasStarted() ? coveredUs : MAX_SILENT_RECORDING_GAP_US);
   }
 }

@@ -61,6 +61,21 @@ class HttpRecordingTest {
     }
   }
 
+  /** A live camera's backlog arrives as fast as a recording. */
+  @Test
+  void skipsASilentJumpOfASourceWithoutADuration() throws IOException {
+    String jump = "setpts='PTS+gte(T,2)*20/TB'";
+    byte[] stream =
+        Files.readAllBytes(
+            TestVideos.createVideo(
+                directory.resolve("stream"),
+                NumberedVideo.formatSource(4, 0)
+                    + " -vf %s -af a%<s -fps_mode vfr -live 1 -f matroska".formatted(jump)));
+    try (TestWebServer server = new TestWebServer(true, name -> stream)) {
+      assertThat(describeTone(server.getUrl("camera"))).hasSizeBetween(39, 42);
+    }
+  }
+
   @Test
   void keepsAStillPeriodWhoseSoundExceedsTheQueue() throws IOException {
     Path file = createRecording(104, "lt(t,1)+gte(t,103)", "matroska");
