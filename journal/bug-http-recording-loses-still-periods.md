@@ -9,4 +9,4 @@
   Asking ffprobe for the size: the independent test of the fix showed that the second request interrupts a camera that serves one client.
   Keeping silent gaps of such a source too, which froze a live camera that starts with a backlog at its first timestamp jump.
 - **Test:** `HttpRecordingTest.skipsASilentJumpOfASourceWithoutADuration`, `HttpRecordingTest.makesNoSecondRequestForAStillPeriod`, `HttpRecordingTest.keepsStillPeriodsWithTheirSound`, `keepsAStillPeriodWhoseSoundExceedsTheQueue`.
-- **Cost:** A recording without a size and a duration may be a live source. It keeps only still periods with sound, and only if it arrives that fast.
+- **Cost:** A recording without a size and a duration may be a live source. It keeps only still periods with sound, at its start only of over 1.5 s, and only if it arrives that fast.

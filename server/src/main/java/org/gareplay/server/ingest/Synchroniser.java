@@ -149,7 +149,9 @@ final class Synchroniser {
     Output started = Objects.requireNonNull(output);
     VideoTimeline timeline = started.timeline();
     long leadUs = timestampUs - audio.getPendingStartUs(timestampUs);
-    if (previousPicture == null && leadUs > MIN_AUDIO_LEAD_US && isRecorded()) {
+    if (previousPicture == null
+        && leadUs > (mayBeLive() ? MAX_GAP_US : MIN_AUDIO_LEAD_US)
+        && isRecorded()) {
       timeline.startSpan(timestampUs - leadUs);
     }
     long maxGapUs =
@@ -203,6 +205,10 @@ final class Synchroniser {
     still.finishStill();
   }
 
+  private boolean mayBeLive() {
+    return live && !certainlyRecorded.getAsBoolean();
+  }
+
   private boolean isRecorded() {
     return !live || recorded.getAsBoolean();
   }
@@ -212,7 +218,7 @@ final class Synchroniser {
       return MAX_GAP_US;
     }
     long coveredUs = MAX_GAP_US + audio.getPendingDurationUs(fromUs, toUs);
-    if (live && !certainlyRecorded.getAsBoolean()) {
+    if (mayBeLive()) {
       return coveredUs;
     }
     return Math.max(maxStillUs, audio.hasStarted() ? coveredUs : MAX_SILENT_RECORDING_GAP_US);
