@@ -66,7 +66,7 @@ All runs are of 92a79495, in virtual time with sampled payloads. It has the fixe
 | `overlapping-clips:short`, seeds 1 to 6, for 54 s | 6 | **1** (seed 4: 1.34 s) | 419 ms |
 | Seeds 960011, 960025, 960185, 960248 and 960398, which were late before | 5 | **2** (960011 and 960185) | 848 ms |
 
-In the 160 runs of the brief's venue, no healthy seated phone skipped a segment or played only its key layer.
+In the 160 runs of the brief's venue, no healthy seated phone skipped a segment or played only its key layer. In real time, with 200 ms segments, three walking heads cost no seated phone a segment on 3 of 3 seeds (4155908).
 Just before that build's fixes to recovery, 11 of the 238 seeds above had a late failover, against 10 at c5671ae0, so **those fixes did not lower the rate in random venues**.
 `overlapping-clips:short` holds on its own seed; its miss of 1,656 ms repeated neither at 54e732d5 nor at c5671ae0.
 
@@ -77,5 +77,5 @@ Just before that build's fixes to recovery, 11 of the 238 seeds above had a late
 | In a quiet scene, the replacement has only a few useful frames | 815201, 815715, 818179 | |
 | A head arrives from the other edge and takes the lease of one that has just failed | The four pauses above | It was already transmitting, so the block gains no sender. The failed head's last evidence precedes its term as a former holder, so it gets no deputy. |
 
-**Attempt for the change of edge.** Beginning that term 360 ms earlier when the successor is adopted (`LeaseTable.handOverLease`) brought three of the four pauses to 0.82 to 0.86 s.
+**Attempt for the change of edge.** Beginning that term 360 ms earlier when the successor is adopted (`LeaseTable.handOverLease`) brought three of the four pauses to 0.82 to 0.86 s, and changed none of the other 44 runs of that scenario.
 It came after the protocol's last full checks had begun, and is not included.
