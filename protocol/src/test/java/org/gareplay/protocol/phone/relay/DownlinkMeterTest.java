@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DownlinkMeterTest {
   private final DownlinkMeter meter = new DownlinkMeter();
@@ -41,6 +42,20 @@ class DownlinkMeterTest {
     receiveBursts(2, 1);
 
     assertThat(meter.getKbps()).isBetween(180, 220);
+  }
+
+  /** An overloaded tower slows the bursts, and the edge withholds video between them. */
+  @Test
+  @ExpectedToFail("A second low measurement counts as the link's own rate")
+  void shouldForgetRateThatWasMeasuredTwiceInOneOverload() {
+    receiveBursts(10, 20);
+    receiveBursts(1, 1);
+    nowUs += 4_000_000;
+    receiveBursts(2, 20);
+
+    receiveBursts(20, 1);
+
+    assertThat(meter.getKbps()).isGreaterThan(4000);
   }
 
   /** Receives one burst per second, of stripes of 1,000 bytes that arrive at 200 kbit/s. */
