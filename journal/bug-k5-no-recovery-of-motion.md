@@ -24,4 +24,5 @@ Misses were traced with the requests that each phone sent, who heard them, and t
   Without doubled redundancy, the extract fell to 0.98. Counting more of the misses in the rate controller changed nothing measurable.
 - **Test:** `EnvelopeTest` requires recovery on all six seeds. `RateControlTest.shouldOpenFeedbackInsteadOfDoublingRedundancyAfterMissesInSparseBlocks`,
   `FeedbackTest.shouldAskForRenditionThatMemberOffersWhileHoldingNone` and `MemberRelayTest.shouldSendMoreFramesAfterStalledRequests`.
-- **Cost:** Seed 297 plays 0.35 to 0.53 Mbit/s instead of 0.53 at `b1aa4f08` and 0.59 at `1b9a51d0`. Seed 296 plays 0.56 instead of 0.73 at `1b9a51d0`.
+- **Cost:** On three seeds of venue 297, the bitrate is 0.46, 0.39 and 0.38 Mbit/s instead of 0.54, 0.39 and 0.42 at `1b9a51d0`, and the whole run's motion 0.994 to 0.998 instead of 0.965 to 0.985.
+  Seed 296 plays 0.59 instead of 0.73, in one run before the last fixes. No attempt was made to regain the bitrate.

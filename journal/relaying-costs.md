@@ -27,13 +27,28 @@ On match day, 2 of 111 failovers are late. Whether the stricter clock or the pro
 
 ## The promise check after the fixes to recovery
 
-The 123 simulations have not all run on one build, and none on the final one.
+The last two rows ran `promise-check`'s scenarios and its history check, with all simulations in one JVM.
 
 | Build | Simulations | Failed |
 |---|---|---|
 | Before these fixes | 38 outside CI's slice | `overlapping-clips:basic` |
 | With the fixes for crowds and forged feedback | The slice's 24 | None |
 | Also with those for slow downlinks | 17 of the slice, `congested-edge-crash:basic` and `overlapping-clips:basic` | [`overlapping-clips:basic`](bug-k4-late-recovery.md) |
+| c5671ae0 | 38 of the 41 with short segments | `forge-feedback:short` |
+| 115f6101 | All 123 | None |
+| 1469fd99, the final protocol | All 123 | None |
+
+## The campaign on the final protocol
+
+`gareplay campaign --seeds 970001-970040` at 31dc908: 33 hold and 38 recover. None broke integrity or playout, or collapsed the tower. Seeds 970199, 970231 and 970381 also ran, and hold and recover.
+The failover clock was corrected once afterwards, in 5c37cc76, and the seeds were not scored again.
+
+| Failure | Seeds | Note |
+|---|---|---|
+| Failover | 970005, 970006, 970007, 970012, 970026, 970029 | 24 of 636 failovers; not traced |
+| Durability | 970006, 970011 | Up to 46 and 37 s; not traced. The first has two clips on a channel that is 89 % busy. In the second, a whole block recovers over a radio of 6 Mbit/s. |
+| No recovery of motion | 970006, 970008 | 0.956, and [0.555](bug-overload-rate-outlasts-overload.md) |
+| Idle load | 970005, 970231 | 2.3 and 1.2 Mbit/s on the tower, against a limit of 1. A repeat of the first with counted payloads sent no video then, but time replies, lease renewals and timelines for 1,563 phones. |
 
 ## stand.json at 2a5d2172
 
