@@ -221,6 +221,32 @@ class TimelinePlayoutTest {
     assertThat(late.listBroadcasts(FrameBody.Feedback.class)).isEmpty();
   }
 
+  /** The slow uplink leaves match time open by more than the phone's deadlines assume. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldPlayAgainAfterALostSegmentDespiteASlowRoundTrip(boolean hasManifest) {
+    network.origin.playoutDelayMs = 4000;
+    network.origin.format = new StreamFormat(200, 2000, List.of(4000));
+    network.origin.publishDirectory(false);
+    TestPhone phone = network.addMember();
+    phone.uplinkDelayUs = 1_300_000;
+    phone.receiveFilter = frame -> !(frame.body() instanceof FrameBody.TimeProof);
+    network.enrolViewers(5);
+    network.streamSegments(30);
+    TestSegment lost = network.origin.captureSegment();
+    if (hasManifest) {
+      phone.receiveRecord(lost.record());
+    }
+    phone.towerConnected = false;
+    network.runFor(200_000);
+    for (int count = 0; count < 60; count++) {
+      phone.receiveSegment(network.origin.captureSegment(), 0);
+      network.runFor(200_000);
+    }
+
+    assertThat(phone.listOutcomes()).contains(Outcome.SKIPPED).endsWith(Outcome.FULL, Outcome.FULL);
+  }
+
   @Test
   void shouldReportFeedStateOfEdge() {
     startStream(2000);

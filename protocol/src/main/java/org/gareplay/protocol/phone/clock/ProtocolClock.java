@@ -188,6 +188,20 @@ public final class ProtocolClock {
         - (long) Math.min(getUncertaintyUs(), 3.0 * assumedRecordAgeUs);
   }
 
+  /**
+   * Like {@link #getEarliestLocalUs}, but follows the upper bound of a slow round trip, after which
+   * nothing plays. Bounds as wide as the playout delay leave no time to play, and so await a faster
+   * one.
+   */
+  public long getPlayoutLocalUs(long deadlineMs, int playoutDelayMs) {
+    double widthUs = upperOffsetUs - lowerOffsetUs;
+    return widthUs < 1000.0 * playoutDelayMs
+        ? Math.min(
+            getEarliestLocalUs(deadlineMs),
+            1000 * deadlineMs - getEarliestTimeUs(0) - (long) widthUs)
+        : getEarliestLocalUs(deadlineMs);
+  }
+
   /** Returns the clock for a frame that is queued now. */
   public int getFrameClockUs(long nowUs) {
     return (int) toTurnTimeUs(nowUs, turns.getShownOffsetUs(nowUs, lowerOffsetUs));

@@ -359,11 +359,12 @@ final class LiveCursor {
   /** Uses the signed deadline, or else the earliest that the number can have. */
   private long getEarliestDeadlineUs(int number) {
     Manifest manifest = cache.findManifestFor(getId(number));
-    long deadlineMs =
+    long localUs =
         manifest != null
-            ? manifest.deadlineMs()
-            : schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs();
-    return clock.getEarliestLocalUs(deadlineMs) - DEADLINE_MARGIN_US;
+            ? clock.getPlayoutLocalUs(manifest.deadlineMs(), getPlayoutDelayMs())
+            : clock.getEarliestLocalUs(
+                schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs());
+    return localUs - DEADLINE_MARGIN_US;
   }
 
   private int getPlayoutDelayMs() {
