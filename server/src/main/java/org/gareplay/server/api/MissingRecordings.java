@@ -37,6 +37,9 @@ final class MissingRecordings {
   /** Null until the replica has caught up. */
   private @Nullable Set<Source> pendingSources;
 
+  /** Whether the replica had heard both peers when it set {@link #pendingSources}. */
+  private volatile boolean caughtUpWithAllPeers;
+
   MissingRecordings(OriginReplica replica, RecordingStore store) {
     this.replica = replica;
     OriginOptions options = replica.getOptions();
@@ -71,6 +74,7 @@ final class MissingRecordings {
               .flatMap(clip -> peerIds.stream().map(id -> new Source(clip.name(), id)))
               .toList();
       if (pending == null) {
+        caughtUpWithAllPeers = replica.hasHeardAllPeers();
         pending = new LinkedHashSet<>(open);
         pendingSources = pending;
       }
@@ -89,7 +93,7 @@ final class MissingRecordings {
    */
   List<Source> listRequiredSources() {
     List<Source> sources = listSources();
-    return sources.isEmpty() || markedAtStart || replica.hasHeardAllPeers() ? sources : List.of();
+    return sources.isEmpty() || markedAtStart || caughtUpWithAllPeers ? sources : List.of();
   }
 
   /** Returns whether this replica has each piece of the feed that it has ever acknowledged. */
