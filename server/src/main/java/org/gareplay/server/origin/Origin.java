@@ -323,7 +323,7 @@ public final class Origin {
       commands.advanceCommands();
       entries.proposeDueEntries();
     } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);
-    if (log.isCaughtUp() && log.findPendingRestoreId() == 0) {
+    if (log.isCaughtUp() && log.hasAppliedRestores()) {
       accessBackup.writeDueFrame(syncQueue);
     }
     syncQueue.startPendingSync(nowUs);

@@ -229,7 +229,7 @@ final class PeerMonitor {
     return isPendingRestore(restoreId) ? restoreId : 0;
   }
 
-  private boolean isPendingRestore(long id) {
+  boolean isPendingRestore(long id) {
     return id != 0 && !appliedRestoreIds.contains(id);
   }
 

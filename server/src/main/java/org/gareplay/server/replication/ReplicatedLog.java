@@ -398,6 +398,11 @@ public final class ReplicatedLog {
     return peers.findPendingRestoreId();
   }
 
+  /** Unlike {@link #findPendingRestoreId}, this needs no status of the restored replica. */
+  public boolean hasAppliedRestores() {
+    return findPendingRestoreId() == 0 && !peers.isPendingRestore(store.getState().restoreId());
+  }
+
   public void markRestoreApplied(long restoreId) {
     peers.markRestoreApplied(restoreId);
   }

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CarriedAccessTest {
+  private static final int RAFT_MESSAGE_TYPE = 2;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -78,6 +80,43 @@ class CarriedAccessTest {
       }
 
       assertThat(serials).containsOnly(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldNotCopyAResetRevocationBeforeTheRestoreIsApplied(int slowId) throws IOException {
+    new CarriedAccess(false, Set.of(), Set.of(7)).writeFile(directory);
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(3000);
+      cluster.executeCommand(0, new Command.RevokeTickets(List.of(new Revocation(7, 1))));
+      cluster.advanceMs(500);
+      cluster.crashNode(VirtualCluster.PUBLISHER);
+      cluster.crashNode(VirtualCluster.EDGE);
+      SimulatedDisk restored = cluster.copyDisk(0);
+      restored.deleteFile(AccessBackup.FILE_NAME);
+      restored.appendBytes("restored", new byte[] {0, 0, 0, 0, 0, 0, 0, 1});
+      restored.appendBytes(
+          CarriedAccess.FILE_NAME, Files.readAllBytes(directory.resolve(CarriedAccess.FILE_NAME)));
+      cluster.replaceDisk(0, restored);
+      startCarriers(cluster, "12");
+      cluster.startNode(0);
+      while (IntStream.range(0, 3)
+          .anyMatch(id -> cluster.getRole(id).name().matches("WAIT.*|CATCH.*"))) {
+        cluster.advanceMs(10);
+      }
+      // Without a witness of the match time, the restore's entry follows 1 s after the election.
+      cluster.messageFilter =
+          (receiverId, message) -> receiverId != slowId || message[1] != RAFT_MESSAGE_TYPE;
+      cluster.advanceMs(5000);
+
+      for (int id = 0; id < 3; id++) {
+        assertThat(
+                new AccessBackup(cluster.nodes.get(id).disk, Set.of())
+                    .collectRestrictions()
+                    .seasonPhoneIds())
+            .isEmpty();
+      }
     }
   }
 
