@@ -60,3 +60,21 @@ Seeds 1 to 3, alternately with 1b9a51d0 on an idle machine. Every segment played
 | `tower_copies` | 0.196 to 0.199 | 0.196 |
 | `control_airtime_share` | 0.0165 to 0.0169 | 0.0170 to 0.0174 |
 | `false_takeovers` | 0 | 5 to 6; [none since](bug-rotation-after-video-stops.md) |
+
+## The headline venues
+
+Seeds 201 to 203, alternately with 1b9a51d0 on an idle machine, each under its own checks; 200 ms segments unless stated. Each cell is 1b9a51d0, and then the fixes.
+Match day ran at c5671ae0, and the others at 1469fd99. The protocol has since changed only in the playout of phones whose tower round trip is about a second.
+
+| Scenario | `played_mbps` | `wait_p99_ms` | `tower_copies` | Longest failover, ms | False takeovers |
+|---|---|---|---|---|---|
+| `cluster.json` | In full; in full | 211-232; 216-245 | 1.06; 1.06-1.07 | None | 0; 0 |
+| `stand.json` | In full; in full | 252-293; 290-292 | 0.22-0.26; 0.22 | None | 0; 0 |
+| The same at 9 Mbit/s, 2 s segments, 30 s | In full (0.9999); in full | 846-1,093; 691-1,141 | 0.21-0.26; 0.23-0.25 | None | 0; 0-5 |
+| `arena.json` | In full; in full | 489-502; 490-503 | 0.17; 0.16 | 513; 516 | 0; 0-1 |
+| `match-day.json` | 2.56-3.18; 2.59-2.64 | 983-1,172; 953-1,079 | 0.46-0.71; 0.55-0.66 | 793; **1,992** | 107-138; 125-141 |
+
+On match day, one of 111 failovers is late on seeds 201 and 203, and the control airtime rose from 0.011-0.012 to 0.013.
+The median delay from an RTMP camera to the screen was 650 to 756 ms, and 689 to 763 ms at 3a440923, in three alternating runs.
+
+`scripts/test-hosts` and `scripts/test-hosts failover` pass at 9008e0be. In the second, every segment played in full, and the head was replaced in 220 ms.
