@@ -190,16 +190,17 @@ public final class ProtocolClock {
 
   /**
    * Like {@link #getEarliestLocalUs}, but follows the upper bound of a slow round trip, after which
-   * nothing plays. Bounds as wide as the playout delay leave no time to play, and so await a faster
-   * one.
+   * nothing plays, if a later decision could cost the next segment of {@code segmentMs}. Otherwise,
+   * or with bounds as wide as the playout delay, the phone awaits narrower bounds.
    */
-  public long getPlayoutLocalUs(long deadlineMs, int playoutDelayMs) {
+  public long getPlayoutLocalUs(long deadlineMs, int playoutDelayMs, int segmentMs) {
     double widthUs = upperOffsetUs - lowerOffsetUs;
-    return widthUs < 1000.0 * playoutDelayMs
-        ? Math.min(
-            getEarliestLocalUs(deadlineMs),
-            1000 * deadlineMs - getEarliestTimeUs(0) - (long) widthUs)
-        : getEarliestLocalUs(deadlineMs);
+    long estimateUs = getEarliestLocalUs(deadlineMs);
+    if (widthUs >= 1000.0 * playoutDelayMs) {
+      return estimateUs;
+    }
+    long boundUs = 1000 * deadlineMs - getEarliestTimeUs(0) - (long) widthUs;
+    return estimateUs - boundUs > 900L * segmentMs ? boundUs : estimateUs;
   }
 
   /** Returns the clock for a frame that is queued now. */

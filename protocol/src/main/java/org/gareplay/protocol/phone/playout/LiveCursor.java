@@ -361,7 +361,8 @@ final class LiveCursor {
     Manifest manifest = cache.findManifestFor(getId(number));
     long localUs =
         manifest != null
-            ? clock.getPlayoutLocalUs(manifest.deadlineMs(), getPlayoutDelayMs())
+            ? clock.getPlayoutLocalUs(
+                manifest.deadlineMs(), getPlayoutDelayMs(), stream.format().segmentMs())
             : clock.getEarliestLocalUs(
                 schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs());
     return localUs - DEADLINE_MARGIN_US;
