@@ -13,7 +13,13 @@
     <module>protocol</module>
     <module>client</module>
     <module>radio-linux</module>
-    <module>server</module>
+    <module>server-common</module>
+    <module>ingest</module>
+    <module>replication</module>
+    <module>publisher</module>
+    <module>edge-server</module>
+    <module>origin</module>
+    <module>dashboard</module>
     <module>player</module>
     <module>emulator</module>
     <module>cli</module>

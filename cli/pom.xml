@@ -59,7 +59,7 @@
     </dependency>
     <dependency>
       <groupId>org.gareplay</groupId>
-      <artifactId>gareplay-server</artifactId>
+      <artifactId>gareplay-server-common</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>org.gareplay</groupId>
-      <artifactId>gareplay-server</artifactId>
+      <artifactId>gareplay-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -30,7 +30,13 @@
     </dependency>
     <dependency>
       <groupId>org.gareplay</groupId>
-      <artifactId>gareplay-server</artifactId>
+      <artifactId>gareplay-ingest</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-server-common</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
-import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
 

@@ -24,7 +24,7 @@ import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.VenueFile;
-import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.publisher.PublisherClient;
 
 /**
  * Times the origin's endpoints, commands and recovery on three real processes.

@@ -21,7 +21,7 @@ import java.util.Random;
  */
 public final class RenderMatch {
   private static final String OUTPUT_PREFIX =
-      "server/src/main/resources/org/gareplay/server/ingest/match-";
+      "ingest/src/main/resources/org/gareplay/server/ingest/match-";
   private static final int WIDTH = 960;
   private static final int HEIGHT = 540;
 

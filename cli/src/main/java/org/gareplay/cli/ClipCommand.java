@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.gareplay.server.api.OriginApiClient;
-import org.gareplay.server.origin.Names;
+import org.gareplay.server.message.Names;
 import org.gareplay.server.transport.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

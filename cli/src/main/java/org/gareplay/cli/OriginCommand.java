@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 import org.slf4j.LoggerFactory;

@@ -3,7 +3,7 @@ package org.gareplay.cli;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.server.origin.Names;
+import org.gareplay.server.message.Names;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

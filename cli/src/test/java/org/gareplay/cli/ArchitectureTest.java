@@ -1,6 +1,7 @@
 package org.gareplay.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -17,6 +18,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -112,7 +114,45 @@ class ArchitectureTest {
 
   @Test
   void serverPackagesHaveNoCycles() {
-    slices().matching("org.gareplay.server.(*)..").should().beFreeOfCycles().check(MAIN_CLASSES);
+    slices().matching("org.gareplay.server.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
+  }
+
+  @Test
+  void serverModulesDependOnlyOnLowerModules() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .ensureAllClassesAreContainedInArchitectureIgnoring(
+            not(resideInAPackage("org.gareplay.server..")))
+        .layer("server-common")
+        .definedBy(listServerPackages("feed", "message", "storage", "transport"))
+        .layer("ingest")
+        .definedBy(listServerPackages("ingest"))
+        .layer("replication")
+        .definedBy(listServerPackages("replication"))
+        .layer("publisher")
+        .definedBy(listServerPackages("publisher"))
+        .layer("edge-server")
+        .definedBy(listServerPackages("edge"))
+        .layer("origin")
+        .definedBy(
+            listServerPackages("api", "backup", "fancamera", "origin", "originserver", "runtime"))
+        .layer("dashboard")
+        .definedBy(listServerPackages("dashboard"))
+        .whereLayer("server-common")
+        .mayNotAccessAnyLayer()
+        .whereLayer("ingest")
+        .mayNotAccessAnyLayer()
+        .whereLayer("replication")
+        .mayOnlyAccessLayers("server-common")
+        .whereLayer("publisher")
+        .mayOnlyAccessLayers("server-common")
+        .whereLayer("edge-server")
+        .mayOnlyAccessLayers("server-common")
+        .whereLayer("origin")
+        .mayOnlyAccessLayers("server-common", "ingest", "replication", "publisher")
+        .whereLayer("dashboard")
+        .mayNotBeAccessedByAnyLayer()
+        .check(MAIN_CLASSES);
   }
 
   @Test
@@ -128,6 +168,12 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("org.gareplay.emulator..").or(nameMatching(EXPERIMENT_CLASS_NAME)))
         .check(MAIN_CLASSES);
+  }
+
+  private static String[] listServerPackages(String... names) {
+    return Stream.of(names)
+        .map(name -> "org.gareplay.server." + name + "..")
+        .toArray(String[]::new);
   }
 
   private static ArchRule createDeterminismRule(String... packages) {

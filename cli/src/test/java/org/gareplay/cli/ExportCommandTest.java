@@ -13,7 +13,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import org.gareplay.cli.TestDeployment.Result;
-import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Json;
 import org.junit.jupiter.api.AfterAll;

@@ -5,7 +5,7 @@ import static org.gareplay.cli.TestDeployment.runPlainCommand;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.originserver.OriginServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

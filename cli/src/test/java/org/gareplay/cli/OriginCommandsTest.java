@@ -9,7 +9,7 @@ import org.gareplay.cli.TestDeployment.Result;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.originserver.OriginServer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

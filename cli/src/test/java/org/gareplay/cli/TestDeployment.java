@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.transport.KeyDirectory;

@@ -19,7 +19,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
-import org.gareplay.server.origin.OriginMessage;
+import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.transport.Connection;
 import org.gareplay.server.transport.MessageHandler;
 import org.gareplay.server.transport.ServerClock;

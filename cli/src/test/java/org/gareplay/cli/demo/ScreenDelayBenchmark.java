@@ -24,7 +24,7 @@ import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.ingest.CameraInput;
 import org.gareplay.server.ingest.FfmpegCamera;
 import org.gareplay.server.ingest.VideoFormat;
-import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.ResourceStack;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -9,7 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
 

@@ -6,7 +6,7 @@ import java.util.Set;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.replica.OriginConfig;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,7 +20,7 @@ import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
-import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.replica.OriginConfig;
 import org.gareplay.server.replication.StartMode;
 
 /** Makes the driver, the channel and the tower agree with the actions in force on each node. */

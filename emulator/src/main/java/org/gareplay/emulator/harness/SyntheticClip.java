@@ -2,8 +2,8 @@ package org.gareplay.emulator.harness;
 
 import java.util.SplittableRandom;
 import org.gareplay.emulator.scenario.ClipSettings;
-import org.gareplay.server.origin.Clip;
-import org.gareplay.server.origin.Upload;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Upload;
 
 /** A scenario's upload. Any process can create its bytes, so they need not be transferred. */
 public record SyntheticClip(ClipSettings settings, long seed) {

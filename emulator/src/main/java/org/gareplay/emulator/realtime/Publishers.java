@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
 

@@ -18,7 +18,7 @@ import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.wire.Counters;
-import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.replica.OriginConfig;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the harness's commands on node processes, and answers from their latest reports. */

@@ -27,10 +27,10 @@ import org.gareplay.emulator.tower.TowerListener;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.Origin;
-import org.gareplay.server.origin.OriginConfig;
-import org.gareplay.server.origin.Upload;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.Upload;
+import org.gareplay.server.origin.replica.OriginConfig;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the harness's commands on virtual nodes, and routes tower messages to them. */

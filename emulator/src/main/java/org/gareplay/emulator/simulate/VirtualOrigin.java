@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.Origin;
-import org.gareplay.server.origin.OriginConfig;
-import org.gareplay.server.origin.OriginHost;
-import org.gareplay.server.origin.OriginMessage;
+import org.gareplay.server.origin.replica.OriginConfig;
+import org.gareplay.server.origin.replica.OriginHost;
 import org.jspecify.annotations.Nullable;
 
 /** An origin replica with a disk that loses its unsynced writes in a crash. */

@@ -13,7 +13,7 @@ import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.replica.OriginConfig;
 
 /** A driver without nodes, which records the harness's commands. */
 final class RecordingDriver implements Driver {

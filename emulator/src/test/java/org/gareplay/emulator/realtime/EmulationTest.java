@@ -28,7 +28,7 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;

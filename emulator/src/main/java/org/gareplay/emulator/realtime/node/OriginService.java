@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import org.gareplay.emulator.harness.SyntheticClip;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.NodeEvent;
-import org.gareplay.server.api.OriginServer;
-import org.gareplay.server.origin.Command;
-import org.gareplay.server.origin.CommandResult;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 

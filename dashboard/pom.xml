@@ -1,0 +1,42 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.gareplay</groupId>
+    <artifactId>gareplay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>gareplay-dashboard</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-origin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-edge-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+    </dependency>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-origin</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-server-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.gareplay</groupId>
+    <artifactId>gareplay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>gareplay-edge-server</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-server-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-server-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,292 @@
+package org.gareplay.server.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.javalin.http.Context;
+import io.javalin.http.NotFoundResponse;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.message.Names;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.state.Catalogue;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.runtime.OriginReplica;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts, lists, edits, approves and withdraws clips. */
+public final class ClipRoutes {
+  private static final int FAN_CUT_SECONDS = Command.CutForFan.DURATION_MS / 1000;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /**
+   * A clip as openapi.yaml describes it.
+   *
+   * @param phoneId shown only to operators
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record ClipView(
+      String name,
+      String title,
+      @Nullable String streamTitle,
+      String kind,
+      String state,
+      int durationMs,
+      long createdAtMs,
+      int segmentCount,
+      @Nullable Integer phoneId,
+      String rank,
+      int inMs,
+      int outMs,
+      boolean approved,
+      boolean hidden,
+      @Nullable String endReason) {}
+
+  record ClipList(
+      List<ClipView> clips,
+      @Nullable Integer nextBefore,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pendingCount) {}
+
+  record CutRequest(
+      @Nullable String stream,
+      @Nullable String name,
+      @Nullable String title,
+      @Nullable Integer lastSeconds,
+      @Nullable Integer first,
+      @Nullable Integer last,
+      @Nullable Long inMs,
+      @Nullable Long outMs) {}
+
+  private final OriginReplica replica;
+  private final RateLimiter cutLimiter = new RateLimiter("cuts", 5, Duration.ofSeconds(5));
+
+  public ClipRoutes(OriginReplica replica) {
+    this.replica = replica;
+  }
+
+  public void addRoutes(ApiRouter router) {
+    router.addFanRoute("GET clips", this::listClips);
+    router.addFanRoute("POST clips", this::cutClip);
+    router.addFanRoute("GET clips/{name}", this::sendVisibleClip);
+    addEditRoute(router, "approve", name -> new Command.ModerateClip(name, true));
+    addEditRoute(router, "withdraw", name -> new Command.ModerateClip(name, false));
+    addEditRoute(router, "pin", name -> new Command.SetClipPinned(name, true));
+    addEditRoute(router, "unpin", name -> new Command.SetClipPinned(name, false));
+    router.addOperatorRoute(
+        "PUT clips/{name}/title",
+        context ->
+            executeCommand(
+                context,
+                new Command.SetClipTitle(
+                    context.pathParam("name"), Requests.readTitleBody(context))));
+  }
+
+  private void addEditRoute(ApiRouter router, String action, Function<String, Command> factory) {
+    router.addOperatorRoute(
+        "POST clips/{name}/" + action,
+        context -> executeCommand(context, factory.apply(context.pathParam("name"))));
+  }
+
+  private void executeCommand(Context context, Command command) {
+    sendClip(replica, context, replica.executeCommand(command));
+  }
+
+  private void listClips(Context context) {
+    boolean operator = ApiRouter.isOperator(context);
+    Clip.State state =
+        readConstant(context, "state", Clip.State.class, operator ? "all" : "published");
+    if (state != Clip.State.PUBLISHED) {
+      ApiRouter.requireOperator(context, "listing unpublished clips");
+    }
+    ClipEntry.Rank rank = readConstant(context, "rank", ClipEntry.Rank.class, "all");
+    int limit = Requests.readQueryInteger(context, "limit", 1, 500, 50);
+    int before =
+        Requests.readQueryInteger(context, "before", 0, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    context.json(
+        replica.<ClipList>queryMatch(
+            match -> {
+              Predicate<Clip> filter =
+                  clip ->
+                      (state == null || clip.state() == state)
+                          && (rank == null || clip.getRank() == rank)
+                          && (operator || !isHidden(match, clip));
+              Catalogue.Page page = match.getCatalogue().listClips(filter, before, limit);
+              return new ClipList(
+                  page.clips().stream().map(clip -> describeClip(match, clip, operator)).toList(),
+                  page.nextBefore(),
+                  operator ? Integer.valueOf(match.getCatalogue().getPendingCount()) : null);
+            }));
+  }
+
+  /** Returns the constant that a query parameter names, or null for {@code all}. */
+  private static <T extends Enum<T>> @Nullable T readConstant(
+      Context context, String parameter, Class<T> type, String defaultText) {
+    String text =
+        Objects.requireNonNullElse(Requests.readQueryText(context, parameter), defaultText);
+    List<String> names =
+        Stream.of(type.getEnumConstants()).map(ClipRoutes::formatConstant).toList();
+    if (!text.equals("all") && !names.contains(text)) {
+      throw new IllegalArgumentException(
+          parameter + " must be one of all, " + String.join(", ", names));
+    }
+    return text.equals("all") ? null : type.getEnumConstants()[names.indexOf(text)];
+  }
+
+  private void cutClip(Context context) throws IOException {
+    CutRequest request = Requests.readJson(context, CutRequest.class);
+    String stream = Requests.requireField(request.stream(), "stream");
+    if (ApiRouter.isOperator(context)) {
+      executeCommand(context, createOfficialCut(stream, request));
+      return;
+    }
+    // Fans choose no text and no length, so their cuts need no approval.
+    Integer last = request.last();
+    boolean labelled =
+        Stream.of(request.name(), request.title())
+            .anyMatch(text -> text != null && !text.isEmpty());
+    if (labelled
+        || !request.equals(
+            new CutRequest(
+                stream,
+                request.name(),
+                request.title(),
+                FAN_CUT_SECONDS,
+                null,
+                last,
+                null,
+                null))) {
+      ApiRouter.requireOperator(
+          context,
+          "a cut with a name, a title or a range other than last_seconds " + FAN_CUT_SECONDS);
+    }
+    Command command =
+        new Command.CutForFan(
+            stream,
+            last == null
+                ? -1
+                : Requests.parseInteger("last", last.toString(), 0, SegmentId.MAX_NUMBER));
+    cutLimiter.acquireToken(context);
+    executeCommand(context, command);
+  }
+
+  private static Command createOfficialCut(String stream, CutRequest request) {
+    String name = Objects.requireNonNullElse(request.name(), "");
+    String title = Objects.requireNonNullElse(request.title(), "");
+    long fieldCount =
+        Stream.of(
+                request.lastSeconds(),
+                request.first(),
+                request.last(),
+                request.inMs(),
+                request.outMs())
+            .filter(Objects::nonNull)
+            .count();
+    if (fieldCount == 2 && request.first() != null && request.last() != null) {
+      return new Command.CutClip(name, title, stream, request.first(), request.last());
+    }
+    if (fieldCount == 2 && request.inMs() != null && request.outMs() != null) {
+      return new Command.CutInterval(name, title, stream, request.inMs(), request.outMs());
+    }
+    Integer seconds = request.lastSeconds();
+    if (fieldCount != 1 || seconds == null) {
+      throw new IllegalArgumentException(
+          "expected either last_seconds, or first and last, or in_ms and out_ms");
+    }
+    return new Command.CutRecentClip(
+        name,
+        title,
+        stream,
+        1000
+            * Requests.parseInteger(
+                "last_seconds", seconds.toString(), 1, ClipEntry.MAX_DURATION_MS / 1000));
+  }
+
+  /**
+   * A fan sees the own submissions, and published clips unless they are hidden. Others give 404.
+   */
+  public static Clip getVisibleClip(OriginReplica replica, Context context, String name) {
+    int phoneId = ApiRouter.getPhoneId(context);
+    return replica.queryMatch(match -> getVisibleClip(match, phoneId, name));
+  }
+
+  private static Clip getVisibleClip(MatchState match, int phoneId, String name) {
+    Clip clip = match.getCatalogue().getClip(name);
+    if ((clip.state() != Clip.State.PUBLISHED || isHidden(match, clip))
+        && phoneId != Clip.OPERATOR
+        && phoneId != clip.phoneId()) {
+      throw new NotFoundResponse("clip \"" + name + "\" does not exist");
+    }
+    return clip;
+  }
+
+  /** Describes the clip that the request has changed or has already been allowed to see. */
+  public static void sendClip(OriginReplica replica, Context context, String name) {
+    boolean operator = ApiRouter.isOperator(context);
+    context.json(
+        replica.<ClipView>queryMatch(
+            match -> describeClip(match, match.getCatalogue().getClip(name), operator)));
+  }
+
+  private void sendVisibleClip(Context context) {
+    String name = context.pathParam("name");
+    int phoneId = ApiRouter.getPhoneId(context);
+    context.json(
+        replica.<ClipView>queryMatch(
+            match ->
+                describeClip(
+                    match, getVisibleClip(match, phoneId, name), phoneId == Clip.OPERATOR)));
+  }
+
+  public static String createUniqueName(String prefix) {
+    return prefix + HexFormat.of().toHexDigits(RANDOM.nextLong(), 10);
+  }
+
+  private static ClipView describeClip(MatchState match, Clip clip, boolean forOperator) {
+    Clip.Content content = clip.content();
+    return new ClipView(
+        clip.name(),
+        clip.title(),
+        clip.kind() == Clip.Kind.FAN_FEED ? getStreamTitle(match, clip) : null,
+        formatConstant(clip.kind()),
+        formatConstant(clip.state()),
+        content.getPlayedMs(),
+        clip.createdAtMs(),
+        clip.segmentCount(),
+        forOperator && clip.phoneId() >= 0 ? Integer.valueOf(clip.phoneId()) : null,
+        formatConstant(clip.getRank()),
+        content.inMs(),
+        content.outMs(),
+        match.getCatalogue().wasApproved(clip.name()),
+        isHidden(match, clip),
+        clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null);
+  }
+
+  /**
+   * Phones neither list nor play the video of a stopped stream. A withdrawn camera's replays are
+   * hidden until they are withdrawn too.
+   */
+  private static boolean isHidden(MatchState match, Clip clip) {
+    int streamId = clip.content().streamId();
+    return match.getDirectory().isStopped(streamId)
+        || (clip.isOpen() && match.getCatalogue().isWithdrawnFeed(streamId));
+  }
+
+  private static String getStreamTitle(MatchState match, Clip feed) {
+    Directory.Entry stream = match.getDirectory().findStream(feed.name());
+    return stream == null ? Names.shortenToStreamTitle(feed.title()) : stream.title();
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

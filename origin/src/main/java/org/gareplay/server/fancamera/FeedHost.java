@@ -1,0 +1,316 @@
+package org.gareplay.server.fancamera;
+
+import io.javalin.http.Context;
+import io.javalin.http.ServiceUnavailableResponse;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.gareplay.server.api.RateLimiter;
+import org.gareplay.server.ingest.SandboxPolicy;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.storage.Directories;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the transcoders of this replica's fan feeds, and ends the feeds that have lost theirs. */
+final class FeedHost implements AutoCloseable {
+  /** How long a fan has to resume a feed whose transcoder was lost. */
+  static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final String LOST_REASON = "the connection to the venue's server was lost";
+
+  private static final Logger logger = LoggerFactory.getLogger(FeedHost.class);
+  private static final int MAX_FEED_COUNT = 4;
+
+  /** Of one ticket, including those that only save their remaining video. */
+  private static final int MAX_TRANSCODER_COUNT = 3;
+
+  private final OriginReplica replica;
+  private final RecordingReplicator replicator;
+  private final int replicaId;
+
+  /** The latest recording of each feed. */
+  private final Map<String, FanFeed> feeds = new ConcurrentHashMap<>();
+
+  /** All recordings from their admission until their video is saved, oldest first. */
+  private final List<FanFeed> recordings = new CopyOnWriteArrayList<>();
+
+  /** The spools that an earlier process left. */
+  private final List<Path> recoveredSpools;
+
+  private final ScheduledExecutorService watchdog =
+      Executors.newScheduledThreadPool(2, new DefaultThreadFactory("feed-watchdog", true));
+
+  /** Used only by {@link #checkFeeds}. */
+  private Map<Clip, Integer> orphanSecondsByClip = Map.of();
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their own failures.
+  FeedHost(OriginReplica replica, RecordingReplicator replicator) throws IOException {
+    this.replicator = replicator;
+    this.replica = replica;
+    replicaId = replica.getOptions().replicaId();
+    recoveredSpools = new CopyOnWriteArrayList<>(FeedSpool.listDirectories(replica.getOptions()));
+    watchdog.scheduleWithFixedDelay(this::checkFeeds, 1, 1, TimeUnit.SECONDS);
+    watchdog.scheduleWithFixedDelay(this::saveRecoveredSpools, 0, 1, TimeUnit.SECONDS);
+  }
+
+  /**
+   * Starts a transcoder for {@code clip} once {@code command} has made this replica its host.
+   *
+   * @param limiter counts the request if the replica has room
+   */
+  void startFeed(Context context, Clip clip, Command command, RateLimiter limiter)
+      throws IOException {
+    FanFeed feed = admitFeed(context, clip, limiter);
+    becomeHost(feed, command);
+    activateFeed(feed, command instanceof Command.MoveFeed);
+  }
+
+  /**
+   * Ends a feed that has lost its transcoder. An approved one ends once this replica has saved its
+   * remaining video, by the returned transcoder.
+   */
+  @Nullable FanFeed endOrphan(Clip clip, String reason) throws IOException {
+    if (clip.state() == Clip.State.PENDING) {
+      replica.executeCommand(
+          new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), reason)));
+      return null;
+    }
+    FanFeed feed = addRecording(clip);
+    becomeHost(feed, new Command.MoveFeed(clip.name(), replicaId));
+    feed.abort(reason);
+    activateFeed(feed, /* resuming= */ true);
+    return feed;
+  }
+
+  private void becomeHost(FanFeed feed, Command command) {
+    try {
+      replica.executeCommand(command);
+    } catch (RuntimeException e) {
+      recordings.remove(feed);
+      feed.cancelTranscoding();
+      throw e;
+    }
+  }
+
+  private synchronized FanFeed admitFeed(Context context, Clip clip, RateLimiter limiter)
+      throws IOException {
+    recordings.removeIf(FanFeed::isFinished);
+    if (recordings.stream()
+            .map(FanFeed::getPhoneId)
+            .filter(id -> id != clip.phoneId())
+            .distinct()
+            .count()
+        >= MAX_FEED_COUNT) {
+      context.header("Retry-After", "10");
+      throw new ServiceUnavailableResponse(
+          "this replica already hosts its limit of " + MAX_FEED_COUNT + " live feeds");
+    }
+    limiter.acquireToken(context);
+    return addRecording(clip);
+  }
+
+  private synchronized FanFeed addRecording(Clip clip) throws IOException {
+    if (clip.phoneId() != Clip.OPERATOR) {
+      SandboxPolicy.checkFanVideo();
+    }
+    FanFeed feed = new FanFeed(replica, this, replicator, clip);
+    recordings.add(feed);
+    return feed;
+  }
+
+  private synchronized void activateFeed(FanFeed feed, boolean resuming) {
+    FanFeed previous = feeds.put(feed.getName(), feed);
+    if (previous != null) {
+      previous.release();
+    }
+    feed.start(previous, resuming);
+    List<FanFeed> ofTicket =
+        recordings.stream()
+            .filter(other -> other.getPhoneId() == feed.getPhoneId() && other.isRunning())
+            .toList();
+    // A fan who reloads the page replaces the earlier feed, also if its resumption arrives late.
+    FanFeed newest =
+        ofTicket.stream()
+            .reduce(
+                feed,
+                (best, other) -> other.getCreatedAtMs() > best.getCreatedAtMs() ? other : best);
+    for (FanFeed other : ofTicket) {
+      if (!other.getName().equals(newest.getName())) {
+        other.abort("the same ticket started another camera");
+      }
+    }
+    ofTicket.stream()
+        .filter(other -> other.isReleased() || other.getAbortReason() != null)
+        .limit(Math.max(0, ofTicket.size() - MAX_TRANSCODER_COUNT))
+        .forEach(FanFeed::cancelTranscoding);
+  }
+
+  /** Blocks until this replica is current. Returns false if the feed has moved or ended. */
+  boolean isCurrentHost(String name) {
+    replica.awaitCurrent();
+    Clip clip = replica.queryMatch(match -> match.getCatalogue().getClip(name));
+    return isHostedHere(name, List.of(clip)) && clip.isOpen();
+  }
+
+  /** Returns the feed's stored recordings that no transcoder of this replica has, oldest first. */
+  List<StoredRecording> listAbandonedRecordings(String name) {
+    return listAbandonedRecordings().stream()
+        .filter(recording -> recording.getFeedName().equals(name))
+        .toList();
+  }
+
+  private synchronized List<StoredRecording> listAbandonedRecordings() {
+    List<StoredRecording> transcoded =
+        recordings.stream().filter(feed -> !feed.isFinished()).map(FanFeed::getRecording).toList();
+    return replicator.getStore().listRecordings().stream()
+        .filter(recording -> !transcoded.contains(recording))
+        .toList();
+  }
+
+  /** Returns whether video of the feed from before this replica's start is still unsaved. */
+  boolean isRecovering(String name) {
+    return recoveredSpools.stream().map(FeedSpool::getFeedName).anyMatch(name::equals);
+  }
+
+  private void saveRecoveredSpools() {
+    for (Path directory : List.copyOf(recoveredSpools)) {
+      String name = FeedSpool.getFeedName(directory);
+      try {
+        replica.awaitCurrent();
+        if (isHostedHere(name, listOpenClips())) {
+          try (FeedSpool spool = new FeedSpool(replica, directory)) {
+            spool.awaitSaved(watchdog::isShutdown);
+          }
+        } else {
+          Directories.deleteRecursively(directory);
+        }
+      } catch (CommandException unavailable) {
+        return;
+      } catch (IOException | RuntimeException e) {
+        logger
+            .atWarn()
+            .addKeyValue("feed", name)
+            .addKeyValue("reason", e.getMessage())
+            .log("cannot save the spool of a fan feed");
+      }
+      recoveredSpools.remove(directory);
+    }
+  }
+
+  /** Returns null if this replica has no transcoder for the feed. */
+  @Nullable FanFeed findFeed(String name) {
+    FanFeed feed = feeds.get(name);
+    return feed == null || feed.isFinished() || feed.isReleased() ? null : feed;
+  }
+
+  private void checkFeeds() {
+    try {
+      feeds.values().removeIf(FanFeed::isFinished);
+      recordings.removeIf(FanFeed::isFinished);
+      List<StoredRecording> abandoned = listAbandonedRecordings();
+      if (recordings.isEmpty() && abandoned.isEmpty() && listOpenClips().isEmpty()) {
+        return;
+      }
+      // A feed that has started by now is in the list below, with its current host.
+      List<FanFeed> started = recordings.stream().filter(FanFeed::isRunning).toList();
+      boolean available = isAvailable();
+      started.forEach(feed -> feed.abortIfTimedOut(available));
+      List<Clip> openClips = listOpenClips();
+      started.stream()
+          .filter(feed -> !isHostedHere(feed.getName(), openClips))
+          .forEach(FanFeed::release);
+      endOrphans(available ? openClips : List.of());
+      for (StoredRecording recording : abandoned) {
+        if (available
+            && openClips.stream().noneMatch(clip -> clip.name().equals(recording.getFeedName()))) {
+          replicator.deleteLocally(recording);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      logger.debug("cannot check the feeds now", e);
+    }
+  }
+
+  private boolean isAvailable() {
+    try {
+      replica.awaitCurrent();
+      return true;
+    } catch (CommandException e) {
+      return false;
+    }
+  }
+
+  private List<Clip> listOpenClips() {
+    return replica.queryMatch(
+        match ->
+            match
+                .getCatalogue()
+                .listClips(clip -> clip.kind() == Clip.Kind.FAN_FEED && clip.isOpen()));
+  }
+
+  private boolean isHostedHere(String name, List<Clip> openClips) {
+    return openClips.stream()
+        .anyMatch(clip -> clip.name().equals(name) && clip.feed().hostId() == replicaId);
+  }
+
+  private void endOrphans(List<Clip> openClips) {
+    ReplicaStatus status = replica.getStatus().replica();
+    Map<Clip, Integer> orphans = new HashMap<>();
+    for (Clip clip : openClips) {
+      int hostId = clip.feed().hostId();
+      if (hostId == replicaId
+          ? findFeed(clip.name()) == null && !isRecovering(clip.name())
+          : status.role() == ReplicaStatus.Role.LEADER
+              && !status.reachablePeerIds().contains(hostId)) {
+        orphans.put(clip, orphanSecondsByClip.getOrDefault(clip, 0) + 1);
+      }
+    }
+    orphanSecondsByClip = orphans;
+    orphans.forEach(
+        (clip, seconds) -> {
+          if (seconds > RESUME_TIMEOUT.toSeconds()) {
+            endExpiredOrphan(clip);
+          }
+        });
+  }
+
+  private void endExpiredOrphan(Clip clip) {
+    try {
+      endOrphan(clip, LOST_REASON);
+    } catch (IOException noTranscoder) {
+      String reason = LOST_REASON + FanFeed.UNSAVED_SUFFIX;
+      replica.executeCommand(
+          new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), reason)));
+    }
+  }
+
+  /** Leaves the feeds open, so that their fans can resume them on another replica. */
+  @Override
+  public void close() {
+    watchdog.shutdown();
+    long startNs = System.nanoTime();
+    recordings.forEach(FanFeed::release);
+    try {
+      for (FanFeed feed : recordings) {
+        feed.awaitShutdown(startNs);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

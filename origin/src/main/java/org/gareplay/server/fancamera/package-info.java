@@ -1,0 +1,2 @@
+/** Fans' live cameras: receives, replicates, transcodes and publishes their recordings. */
+package org.gareplay.server.fancamera;

@@ -1,0 +1,84 @@
+package org.gareplay.server.origin.entry;
+
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one log entry changes: a signed record, a clip, both, a segment, or nothing; and who may
+ * watch.
+ *
+ * @param requestId idempotency key: a command's id or a segment's token
+ * @param privateKey the new key if {@code record} is a key rotation, otherwise empty
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public // The array keeps the key out of toString.
+record Change(
+    long requestId,
+    @Nullable SignedRecord record,
+    @Nullable Clip clip,
+    byte[] privateKey,
+    @Nullable SavedSegment segment,
+    @Nullable AccessChange access) {
+  public static final Change NONE = new Change(0, null, null);
+
+  public Change(long requestId, @Nullable SignedRecord record, @Nullable Clip clip) {
+    this(requestId, record, clip, new byte[0], null);
+  }
+
+  public Change(
+      long requestId,
+      @Nullable SignedRecord record,
+      @Nullable Clip clip,
+      byte[] privateKey,
+      @Nullable SavedSegment segment) {
+    this(requestId, record, clip, privateKey, segment, null);
+  }
+
+  public Change(long requestId, SavedSegment segment) {
+    this(requestId, null, null, new byte[0], segment);
+  }
+
+  public Change withAccess(@Nullable AccessChange newAccess) {
+    return new Change(requestId, record, clip, privateKey, segment, newAccess);
+  }
+
+  /** Returns whether a client asked for this change. The leader's own have even request ids. */
+  public boolean isRequested() {
+    return segment != null || (requestId & 1) != 0;
+  }
+
+  static Change readFrom(WireReader in, int entryVersion) {
+    return new Change(
+        in.readInt64(),
+        in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
+        in.readBoolean() ? readClip(in, entryVersion) : null,
+        in.readBlob(),
+        in.readBoolean() ? SavedSegment.readFrom(in, entryVersion) : null,
+        entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in, entryVersion) : null);
+  }
+
+  private static Clip readClip(WireReader in, int entryVersion) {
+    return entryVersion >= 3 ? Clip.readFrom(in) : Clip.readVersion2(in);
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeInt64(requestId).writeBoolean(record != null);
+    if (record != null) {
+      writer.writeBlob(record.getBytes());
+    }
+    writer.writeBoolean(clip != null);
+    if (clip != null) {
+      clip.writeTo(writer);
+    }
+    writer.writeBlob(privateKey).writeBoolean(segment != null);
+    if (segment != null) {
+      segment.writeTo(writer);
+    }
+    writer.writeBoolean(access != null);
+    if (access != null) {
+      access.writeTo(writer);
+    }
+  }
+}

@@ -1,0 +1,351 @@
+package org.gareplay.server.origin.entry;
+
+import java.util.List;
+import java.util.Set;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.StreamFormats;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.message.Names;
+import org.gareplay.server.message.OriginMessage;
+
+/** An administrative request. Any replica accepts it and forwards it to the leader. */
+@SuppressWarnings("ArrayRecordComponent") // The array keeps the key out of toString.
+public sealed interface Command {
+  /** Writes the type code and the fields. */
+  void writeTo(WireWriter writer);
+
+  static Command readFrom(WireReader in) {
+    int typeCode = in.readUint8();
+    return switch (typeCode) {
+      case 1 ->
+          new CutClip(
+              in.readString(), in.readString(), in.readString(), in.readInt32(), in.readInt32());
+      case 2 ->
+          new CutRecentClip(in.readString(), in.readString(), in.readString(), in.readInt32());
+      case 3 ->
+          new StoreSegment(
+              SegmentId.readFrom(in),
+              in.readBoolean(),
+              StreamFormats.readFormat(in),
+              OriginMessage.readChunk(in));
+      case 4 -> new AddClip(Clip.readFrom(in));
+      case 5 -> new ModerateClip(in.readString(), in.readBoolean());
+      case 6 -> new ConfigureStream(in.readString(), StreamFormats.readFormat(in));
+      case 7 -> new SetStreamStopped(in.readString(), in.readBoolean());
+      case 8 -> new RankStreams(in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString));
+      case 9 -> new RemoveStream(in.readString());
+      case 10 -> new RotateKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      case 11 ->
+          new CutInterval(
+              in.readString(), in.readString(), in.readString(), in.readInt64(), in.readInt64());
+      case 12 -> new CutForFan(in.readString(), in.readInt32());
+      case 13 -> new SetClipTitle(in.readString(), in.readString());
+      case 14 -> new SetClipPinned(in.readString(), in.readBoolean());
+      case 15 -> new SetStreamTitle(in.readString(), in.readString());
+      case 16 -> new MoveFeed(in.readString(), in.readInt8());
+      case 17 -> new EndFeed(in.readString(), Clip.Feed.readFrom(in));
+      case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
+      case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
+      case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
+      case 33 -> new RetireFirstKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      default -> throw new UnknownTypeException("command", typeCode);
+    };
+  }
+
+  private static void checkCut(String name, String title, String stream) {
+    if (!name.isEmpty()) {
+      Names.checkClipName(name);
+    }
+    Names.checkTitle(title);
+    Names.checkStreamName(stream);
+  }
+
+  /** A command whose result is the name of the clip that it adds, changes or finds. */
+  sealed interface ClipCommand extends Command {}
+
+  /**
+   * Publishes a part of a stream as an official replay. An empty {@code name} or {@code title} is
+   * derived from the range, so that equal requests yield one clip.
+   */
+  sealed interface Cut extends ClipCommand {
+    String name();
+
+    String title();
+
+    String stream();
+  }
+
+  /** Cuts the segments {@code first} to {@code last}, inclusive. */
+  record CutClip(String name, String title, String stream, int first, int last) implements Cut {
+    public CutClip {
+      checkCut(name, title, stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer
+          .writeInt8(1)
+          .writeString(name)
+          .writeString(title)
+          .writeString(stream)
+          .writeInt32(first)
+          .writeInt32(last);
+    }
+  }
+
+  /** Cuts the latest segments that cover {@code durationMs}. */
+  record CutRecentClip(String name, String title, String stream, int durationMs) implements Cut {
+    public CutRecentClip {
+      checkCut(name, title, stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer
+          .writeInt8(2)
+          .writeString(name)
+          .writeString(title)
+          .writeString(stream)
+          .writeInt32(durationMs);
+    }
+  }
+
+  /** Cuts between two positions of the stream's timeline. */
+  record CutInterval(String name, String title, String stream, long inMs, long outMs)
+      implements Cut {
+    public CutInterval {
+      checkCut(name, title, stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(11).writeString(name).writeString(title).writeString(stream);
+      writer.writeInt64(inMs).writeInt64(outMs);
+    }
+  }
+
+  /** Finds, extends or adds a replay of the video up to segment {@code last}; -1 is the latest. */
+  record CutForFan(String stream, int last) implements ClipCommand {
+    public static final int DURATION_MS = 10_000;
+
+    public CutForFan {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(12).writeString(stream).writeInt32(last);
+    }
+  }
+
+  /** Changes what fans see of a clip. Its name stays. */
+  record SetClipTitle(String name, String title) implements ClipCommand {
+    public SetClipTitle {
+      Names.checkClipName(name);
+      if (Names.checkTitle(title).isBlank()) {
+        throw new IllegalArgumentException("title must not be empty");
+      }
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(13).writeString(name).writeString(title);
+    }
+  }
+
+  /** Moves a replay to the top of the fans' list, or back. */
+  record SetClipPinned(String name, boolean pinned) implements ClipCommand {
+    public SetClipPinned {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(14).writeString(name).writeBoolean(pinned);
+    }
+  }
+
+  /** Changes what fans see of a live stream. An empty title stands for its name. */
+  record SetStreamTitle(String stream, String title) implements Command {
+    public SetStreamTitle {
+      Names.checkStreamName(stream);
+      Names.checkStreamTitle(title);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(15).writeString(stream).writeString(title);
+    }
+  }
+
+  /** Makes replica {@code hostId} the host of a fan's feed, which keeps its approval. */
+  record MoveFeed(String name, int hostId) implements ClipCommand {
+    public MoveFeed {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(16).writeString(name).writeInt8(hostId);
+    }
+  }
+
+  /** Ends a fan's feed, unless it has a different host than {@code feed} by now. */
+  record EndFeed(String name, Clip.Feed feed) implements ClipCommand {
+    public EndFeed {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      feed.writeTo(writer.writeInt8(17).writeString(name));
+    }
+  }
+
+  /** Stores one whole segment of an upload. */
+  record StoreSegment(SegmentId segment, boolean last, StreamFormat format, CaptureChunk chunk)
+      implements Command {
+    public StoreSegment {
+      if (!chunk.isEndOfSegment()) {
+        throw new IllegalArgumentException("chunk of " + segment + " is not a whole segment");
+      }
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      segment.writeTo(writer.writeInt8(3)).writeBoolean(last);
+      OriginMessage.writeChunk(StreamFormats.writeFormat(writer, format), chunk);
+    }
+  }
+
+  /** Adds an upload whose segments are stored, or a fan's feed, to the catalogue. */
+  record AddClip(Clip clip) implements ClipCommand {
+    @Override
+    public void writeTo(WireWriter writer) {
+      clip.writeTo(writer.writeInt8(4));
+    }
+  }
+
+  /** Approves a pending item, or withdraws any item. */
+  record ModerateClip(String name, boolean approved) implements ClipCommand {
+    public ModerateClip {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(5).writeString(name).writeBoolean(approved);
+    }
+  }
+
+  /** Sets the format of a live stream, and adds it with the lowest rank if it is new. */
+  record ConfigureStream(String stream, StreamFormat format) implements Command {
+    public ConfigureStream {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      StreamFormats.writeFormat(writer.writeInt8(6).writeString(stream), format);
+    }
+  }
+
+  /** Stops or resumes a live stream. Video that arrives while it is stopped is discarded. */
+  record SetStreamStopped(String stream, boolean stopped) implements Command {
+    public SetStreamStopped {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(7).writeString(stream).writeBoolean(stopped);
+    }
+  }
+
+  /** Moves {@code streams} to the top of the directory, in this order. */
+  record RankStreams(List<String> streams) implements Command {
+    public RankStreams {
+      if (streams.size() > Directory.MAX_STREAM_COUNT
+          || Set.copyOf(streams).size() < streams.size()) {
+        throw new IllegalArgumentException(
+            "names must be at most " + Directory.MAX_STREAM_COUNT + " distinct stream names");
+      }
+      streams.forEach(Names::checkStreamName);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(8).writeList(streams, WireWriter::writeString);
+    }
+  }
+
+  /** Takes a stopped stream out of the directory. Its clips stay playable. */
+  record RemoveStream(String stream) implements Command {
+    public RemoveStream {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(9).writeString(stream);
+    }
+  }
+
+  /** A command that changes who may watch. */
+  sealed interface TicketCommand extends Command {
+    /** A seat has two tickets, and one command's revocations are one log entry. */
+    int MAX_SEAT_COUNT = RevokeTickets.MAX_COUNT / 2;
+  }
+
+  /** Revokes each seat's season ticket and its latest match ticket that was issued. */
+  record RevokeSeats(List<Integer> seasonPhoneIds) implements TicketCommand {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(31).writeList(seasonPhoneIds, WireWriter::writeInt32);
+    }
+  }
+
+  /** Records that the revoked ones of these match tickets get their replacements. */
+  record IssueTickets(List<Integer> phoneIds) implements TicketCommand {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(32).writeList(phoneIds, WireWriter::writeInt32);
+    }
+  }
+
+  /**
+   * Revokes tickets, season tickets also for later matches. Repeating a revocation has no effect.
+   */
+  record RevokeTickets(List<Revocation> revocations) implements TicketCommand {
+    /** Fits in one log entry. */
+    public static final int MAX_COUNT = 2000;
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(30).writeList(revocations, Revocation::writeRevocation);
+    }
+  }
+
+  /** Introduces the next signing key, which the caller draws from a secure generator. */
+  record RotateKey(byte[] privateKey) implements Command {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(10).writeBytes(privateKey);
+    }
+  }
+
+  /** Like {@link RotateKey}, but has no effect if the match has had a rotation. */
+  record RetireFirstKey(byte[] privateKey) implements Command {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(33).writeBytes(privateKey);
+    }
+  }
+}

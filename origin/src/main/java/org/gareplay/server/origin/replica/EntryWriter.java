@@ -1,0 +1,111 @@
+package org.gareplay.server.origin.replica;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.message.MatchClock;
+import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.message.SegmentDeadline;
+import org.gareplay.server.origin.entry.AccessBackup;
+import org.gareplay.server.origin.entry.Change;
+import org.gareplay.server.origin.entry.MatchEntry;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.origin.state.SectorPeaks;
+import org.gareplay.server.replication.BlobId;
+import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the leader's entries to the log, each with the match time and the latest deadlines. */
+public final class EntryWriter {
+  /** An idle leader moves the horizon of match time long before it reaches it. */
+  private static final long MAX_ENTRY_INTERVAL_MS = MatchClock.HORIZON_MS / 5;
+
+  private final ReplicatedLog log;
+  private final MatchState state;
+  private final MatchTimeService time;
+  private final SectorPeaks peaks;
+  private final AccessBackup accessBackup;
+  private final ArrayDeque<SegmentDeadline> deadlines = new ArrayDeque<>();
+
+  /** The match time at which the entry of each unrecorded deadline became durable here. */
+  private final Map<SegmentId, Long> syncedAtMsBySegment = new HashMap<>();
+
+  private long lastProposalMs;
+
+  public EntryWriter(
+      Replica replica, MatchTimeService time, SectorPeaks peaks, AccessBackup accessBackup) {
+    this.accessBackup = accessBackup;
+    log = replica.log();
+    state = replica.state();
+    this.time = time;
+    this.peaks = peaks;
+  }
+
+  public void onLeadershipChanged() {
+    deadlines.clear();
+    syncedAtMsBySegment.clear();
+    lastProposalMs = state.getLastEntryTimeMs();
+  }
+
+  public void addDeadline(SegmentDeadline deadline) {
+    deadlines.add(deadline);
+  }
+
+  public void proposeChange(Change change, @Nullable BlobId blob) {
+    // One sync then stores both copies on the leader.
+    accessBackup.addChange(change);
+    proposeEntry(change, List.of(), blob);
+  }
+
+  private void proposeEntry(
+      Change change, List<OriginMessage.SectorPeak> changedPeaks, @Nullable BlobId blob) {
+    List<SegmentDeadline> batch = new ArrayList<>();
+    while (!deadlines.isEmpty() && batch.size() < MatchEntry.MAX_DEADLINE_COUNT) {
+      batch.add(deadlines.remove());
+    }
+    lastProposalMs = time.getNowMs();
+    log.proposeEntry(
+        new MatchEntry(lastProposalMs, time.getWallOffsetMs(), change, batch, changedPeaks)
+            .toBytes(),
+        blob);
+  }
+
+  /** Writes the pending deadlines and peaks to the log. The leader's pings provide the timer. */
+  public void proposeDueEntries() {
+    while ((!deadlines.isEmpty() || time.getNowMs() - lastProposalMs >= MAX_ENTRY_INTERVAL_MS)
+        && time.canPropose()
+        && log.findSpaceProblem(false) == null) {
+      int term = log.getTerm();
+      List<SegmentDeadline> batch =
+          deadlines.stream().limit(MatchEntry.MAX_DEADLINE_COUNT).toList();
+      proposeChange(Change.NONE, null);
+      log.writeProposedEntries();
+      log.runWhenDurable(() -> onDeadlinesSynced(term, batch));
+    }
+    // Like video, peaks leave the reserves of the log and the disks to other entries.
+    while (time.isServing()
+        && peaks.isEntryDue(time.getNowMs())
+        && log.findSpaceProblem(true) == null) {
+      proposeEntry(Change.NONE, peaks.takeUnrecorded(time.getNowMs()), null);
+    }
+  }
+
+  private void onDeadlinesSynced(int term, List<SegmentDeadline> batch) {
+    syncedAtMsBySegment.keySet().removeIf(state::hasRecordedDeadline);
+    if (term == log.getTerm()) {
+      batch.forEach(deadline -> syncedAtMsBySegment.put(deadline.segment(), time.getNowMs()));
+    }
+  }
+
+  /**
+   * Returns whether later leaders keep the deadline of a saved segment. Its entry may wait behind
+   * seconds of video, so this replica's disk and a follower's answer to a later ping suffice too.
+   */
+  public boolean isDeadlineFinal(SegmentId segment) {
+    return state.hasRecordedDeadline(segment)
+        || syncedAtMsBySegment.getOrDefault(segment, Long.MAX_VALUE) < time.getConfirmedTimeMs();
+  }
+}

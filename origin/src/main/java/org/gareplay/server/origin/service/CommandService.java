@@ -1,0 +1,306 @@
+package org.gareplay.server.origin.service;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.entry.Change;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.CommandRequest;
+import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.CommandResult.Status;
+import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.plan.AccessPlanner;
+import org.gareplay.server.origin.plan.ChangePlanner;
+import org.gareplay.server.origin.plan.MaintenancePlanner;
+import org.gareplay.server.origin.plan.StreamPlanner;
+import org.gareplay.server.origin.replica.EntryWriter;
+import org.gareplay.server.origin.replica.MatchTimeService;
+import org.gareplay.server.origin.replica.OriginConfig;
+import org.gareplay.server.origin.replica.PeerMessageKind;
+import org.gareplay.server.origin.replica.ReadBarrier;
+import org.gareplay.server.origin.replica.Replica;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.origin.state.SegmentBuilder;
+import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes each command once, on the leader. {@link CommandSubmitter} reports the result only after
+ * this replica has applied the state that it rests on, so a caller reads its own writes.
+ */
+public final class CommandService {
+  private static final int REMEMBERED_REQUEST_COUNT = 20_000;
+
+  /** A command in the leader's queue. */
+  private record QueuedRequest(int replicaId, CommandRequest request) {}
+
+  private final OriginConfig config;
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final MatchState state;
+  private final MatchTimeService time;
+  private final EntryWriter entries;
+  private final StreamPlanner streams;
+  private final ChangePlanner planner;
+  private final MaintenancePlanner maintenance;
+  private final AccessPlanner access;
+  private final CommandSubmitter submitter;
+  private final ReplyCache replies = new ReplyCache();
+  private final Map<Long, QueuedRequest> requests = new LinkedHashMap<>();
+  private final Set<Long> appliedRequestIds = new LinkedHashSet<>();
+
+  /** The one request that is being replicated, or 0. The next is planned on its outcome. */
+  private long committingRequestId;
+
+  public CommandService(
+      Replica replica,
+      MatchTimeService time,
+      EntryWriter entries,
+      ReadBarrier barrier,
+      long sessionId,
+      Predicate<String> hasPublisher) {
+    config = replica.config();
+    context = replica.context();
+    log = replica.log();
+    state = replica.state();
+    this.time = time;
+    this.entries = entries;
+    streams = new StreamPlanner(replica, time, hasPublisher);
+    planner = new ChangePlanner(state, time, streams);
+    maintenance = new MaintenancePlanner(state, time, streams, planner, hasPublisher);
+    access = new AccessPlanner(replica, time);
+    int replicaId = config.replicaId();
+    submitter =
+        new CommandSubmitter(replica, barrier, sessionId, request -> onRequest(replicaId, request));
+  }
+
+  public void submitCommand(Command command, Consumer<CommandResult> callback) {
+    submitter.submitCommand(drawRequestId(), command, callback);
+  }
+
+  /**
+   * Submits {@code commands} one after another, and reports the first failure or the last result.
+   */
+  public void submitInOrder(Iterator<Command> commands, Consumer<CommandResult> callback) {
+    submitCommand(
+        commands.next(),
+        result -> {
+          if (result.isOk() && commands.hasNext()) {
+            submitInOrder(commands, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  public int drawStreamId() {
+    return streams.drawStreamId();
+  }
+
+  private long drawRequestId() {
+    return context.getRandom().nextLong() | 1;
+  }
+
+  /** See {@link Change#isRequested}. */
+  private long drawMaintenanceId() {
+    return (context.getRandom().nextLong() | 2) & ~1L;
+  }
+
+  public void onPeerRequest(int replicaId, WireReader in) {
+    onRequest(replicaId, CommandRequest.readFrom(in));
+  }
+
+  public void onPeerReply(WireReader in) {
+    submitter.onPeerReply(CommandRequest.Reply.readFrom(in));
+  }
+
+  public void onLeadershipChanged() {
+    maintenance.onLeadershipChanged();
+    requests.clear();
+    committingRequestId = 0;
+    submitter.onLeadershipChanged();
+  }
+
+  public void onChangeApplied(Change change) {
+    if (change.requestId() == 0 || (change.segment() != null && change.segment().live())) {
+      return;
+    }
+    maintenance.onStateChanged();
+    submitter.onChangeApplied(change);
+    appliedRequestIds.add(change.requestId());
+    if (appliedRequestIds.size() > REMEMBERED_REQUEST_COUNT) {
+      appliedRequestIds.remove(appliedRequestIds.iterator().next());
+    }
+    if (change.requestId() == committingRequestId) {
+      committingRequestId = 0;
+    }
+  }
+
+  /** Forwards, executes and completes commands as far as is possible now. */
+  public void advanceCommands() {
+    do {
+      submitter.sendDueRequests();
+      if (time.canPropose()) {
+        executeRequests();
+      }
+    } while (submitter.completeSubmission());
+  }
+
+  private void onRequest(int replicaId, CommandRequest request) {
+    if (log.getLeaderId() == config.replicaId()
+        && request.term() == log.getTerm()
+        && requests.size() < config.replicaCount() * CommandSubmitter.MAX_PENDING_COUNT) {
+      replies.onRequest(request);
+      requests.put(request.id(), new QueuedRequest(replicaId, request));
+    }
+  }
+
+  private void executeRequests() {
+    long restoreId = log.findPendingRestoreId();
+    if (committingRequestId == 0 && restoreId != 0 && log.findSpaceProblem(false) == null) {
+      proposeChange(
+          new Change(restoreId, streams.signNewIncarnation(), null)
+              .withAccess(access.planNewKeys()));
+    }
+    if (committingRequestId == 0
+        && (streams.isDirectoryOutdated() || access.needsDirectory())
+        && log.findSpaceProblem(false) == null) {
+      proposeChange(
+          new Change(
+                  drawMaintenanceId(), streams.signDirectory(state.getDirectory().streams()), null)
+              .withAccess(access.planFirstKey()));
+    }
+    if (committingRequestId == 0 && access.isReleaseDue() && log.findSpaceProblem(false) == null) {
+      proposeChange(new Change(drawMaintenanceId(), null, null).withAccess(access.planRelease()));
+    }
+    Change due = committingRequestId == 0 ? maintenance.pollChange(this::drawMaintenanceId) : null;
+    if (due != null && log.findSpaceProblem(false) == null) {
+      proposeChange(due);
+    }
+    QueuedRequest next;
+    while (committingRequestId == 0 && (next = findNextRequest()) != null) {
+      requests.remove(next.request.id());
+      executeRequest(next.replicaId, next.request);
+    }
+  }
+
+  /** A stream's removal waits until a new leader would have heard the stream's publisher. */
+  private @Nullable QueuedRequest findNextRequest() {
+    boolean publishersKnown = time.getServedUs() > IngestService.PUBLISHER_TIMEOUT_US;
+    for (QueuedRequest queued : requests.values()) {
+      if (publishersKnown || !(queued.request.command() instanceof Command.RemoveStream)) {
+        return queued;
+      }
+    }
+    return null;
+  }
+
+  private void executeRequest(int replicaId, CommandRequest request) {
+    if (request.term() != log.getTerm()
+        || replies.isCompleted(request)
+        || appliedRequestIds.contains(request.id())) {
+      return;
+    }
+    CommandRequest.Reply reply = replies.findReply(request);
+    if (reply == null) {
+      CommandResult result;
+      try {
+        result = executeCommand(request.id(), request.command());
+      } catch (CommandException e) {
+        result = e.toResult();
+      }
+      if (result == null) {
+        return;
+      }
+      reply = new CommandRequest.Reply(request.id(), request.term(), log.getAppliedIndex(), result);
+      replies.putReply(request, reply);
+    }
+    sendReply(replicaId, reply);
+  }
+
+  /** Returns the result of a command without effect, or null if a change was proposed. */
+  private @Nullable CommandResult executeCommand(long requestId, Command command) {
+    if (command instanceof Command.StoreSegment store) {
+      checkSpace(/* withBlob= */ true);
+      storeSegment(requestId, store);
+      return null;
+    }
+    Change change =
+        command instanceof Command.TicketCommand tickets
+            ? new Change(requestId, null, null).withAccess(access.planChange(tickets))
+            : planner.planChange(requestId, command);
+    Clip clip = change.clip();
+    if (change.record() == null
+        && change.access() == null
+        && (clip == null || clip.equals(state.getCatalogue().findClip(clip.name())))) {
+      // Thousands of fans may ask for the same replay; only the first request writes to the log.
+      return new CommandResult(Status.OK, clip == null ? "" : clip.name());
+    }
+    checkSpace(/* withBlob= */ false);
+    proposeChange(change);
+    return null;
+  }
+
+  private void checkSpace(boolean withBlob) {
+    String problem = log.findCommandSpaceProblem(withBlob);
+    if (problem != null) {
+      throw new CommandException(Status.DISK_FULL, problem);
+    }
+  }
+
+  private void proposeChange(Change change) {
+    committingRequestId = change.requestId();
+    entries.proposeChange(change, null);
+  }
+
+  private void storeSegment(long requestId, Command.StoreSegment command) {
+    SegmentId segment = command.segment();
+    if (state.isPublic(segment.streamId())
+        || segment.number() != state.getSegmentCount(segment.streamId())) {
+      throw new CommandException(
+          Status.CONFLICT, segment + " is not the next segment of an upload");
+    }
+    long nowMs = time.getNowMs();
+    StreamFormat format = command.format();
+    SegmentSlot slot =
+        new SegmentSlot(segment.number(), segment.number() - 1, 0, format.segmentMs());
+    SegmentBuilder builder =
+        new SegmentBuilder(
+            segment.streamId(),
+            slot,
+            format,
+            config.generationTargetBytes(),
+            state.getAccess().getActiveKey(nowMs),
+            context.getRandom());
+    try {
+      builder.addChunk(command.chunk(), (generation, content) -> {});
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(Status.INVALID, String.valueOf(e.getMessage()));
+    }
+    committingRequestId = requestId;
+    SegmentBuilder.Result result =
+        builder.finishSegment(
+            nowMs, nowMs, /* live= */ false, command.last(), /* publisherId= */ 0);
+    result.replicateContents(
+        log, blob -> entries.proposeChange(new Change(requestId, result.segment()), blob));
+  }
+
+  private void sendReply(int replicaId, CommandRequest.Reply reply) {
+    if (replicaId == config.replicaId()) {
+      submitter.onLocalReply(reply);
+    } else {
+      log.sendControlMessage(
+          replicaId, out -> reply.writeTo(PeerMessageKind.COMMAND_REPLY.writeTo(out)));
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package org.gareplay.server.origin.service;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.origin.replica.ClientTransport;
+import org.gareplay.server.origin.replica.ClientTransport.Client;
+import org.gareplay.server.origin.replica.MatchTimeService;
+import org.gareplay.server.origin.replica.OriginHost;
+import org.gareplay.server.origin.replica.Replica;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the edges. They subscribe to every replica, so a new leader can push without waiting for
+ * them to notice the failover. An edge's position is the log index of the last record that it has.
+ */
+public final class FeedService {
+  private static final long SUBSCRIPTION_TIMEOUT_US = 3_000_000;
+
+  /** Short, because an edge that reaches the leader again receives records twice meanwhile. */
+  private static final long RELAYED_SUBSCRIPTION_TIMEOUT_US = 400_000;
+
+  /**
+   * A replay is repeated only after this time plus 1 µs per byte, in case it is still in flight.
+   */
+  private static final long REPLAY_TIMEOUT_US = 40_000;
+
+  private static final int MAX_CACHED_BYTES = 32 << 20;
+
+  private static final class Subscriber {
+    int edgeId;
+    long expiryUs;
+
+    /** An edge has one such path. Copies would sustain the congestion that made it open others. */
+    boolean carriesVideo;
+
+    /** The edge's position and clip sequence that the latest replay answered. */
+    List<Integer> replayedState = List.of();
+
+    long replayExpiryUs;
+
+    long matchId;
+    Map<SegmentId, Long> deadlinesMs = Map.of();
+  }
+
+  private final OriginHost host;
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final MatchState state;
+  private final MatchTimeService time;
+  private final ClientTransport clients;
+  private final ReplayBuilder replays;
+  private final Map<Client, Subscriber> subscribers = new LinkedHashMap<>();
+
+  /** Encoded answers: after a goal, every edge asks for the same few segments. */
+  private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
+
+  private int cachedBytes;
+  private @Nullable SignedRecord cachedDirectory;
+  private int position;
+
+  /** The position of an edge that has received all of this leader's messages. */
+  private int pushedPosition;
+
+  private int pushedKeyIndex;
+
+  public FeedService(Replica replica, MatchTimeService time, ClientTransport clients) {
+    host = replica.host();
+    context = replica.context();
+    log = replica.log();
+    state = replica.state();
+    this.time = time;
+    this.clients = clients;
+    replays = new ReplayBuilder(state, time);
+  }
+
+  /** Returns the number of edges that are connected to this replica. */
+  public int getSubscriberCount() {
+    return (int) listSubscribers(EdgeHost.ALL_EDGES).stream().filter(clients::isLocal).count();
+  }
+
+  private List<Client> listSubscribers(int edgeId) {
+    List<Client> matches = new ArrayList<>();
+    subscribers.forEach(
+        (client, subscriber) -> {
+          if (subscriber.expiryUs >= context.getNowUs()
+              && (edgeId == EdgeHost.ALL_EDGES || edgeId == subscriber.edgeId)) {
+            matches.add(client);
+          }
+        });
+    return matches;
+  }
+
+  void onEntryApplied(int logIndex) {
+    position = logIndex;
+  }
+
+  /** Makes edges ask for the records that the previous leader committed but did not push. */
+  void resetPosition() {
+    pushedPosition = position;
+  }
+
+  void pushGeneration(SignedRecord announcement, byte[] content) {
+    List<Client> receivers = listSubscribers(EdgeHost.ALL_EDGES);
+    receivers.removeIf(client -> !Objects.requireNonNull(subscribers.get(client)).carriesVideo);
+    clients.sendMessage(receivers, new OriginMessage.Generation(announcement, content));
+  }
+
+  /** Pushes {@code changes}, which cover all entries that were applied since the previous push. */
+  void pushRecords(List<SignedRecord> changes) {
+    List<SignedRecord> records = new ArrayList<>(changes);
+    int keyIndex = Objects.requireNonNull(state.getDirectoryRecord()).getKeyIndex();
+    if (keyIndex > pushedKeyIndex) {
+      // Edges drop the manifests of a retired key, also of segments that are still to be played.
+      pushedKeyIndex = keyIndex;
+      records.addAll(replays.listManifests(0, time.getNowMs()));
+    }
+    clients.sendMessage(
+        listSubscribers(EdgeHost.ALL_EDGES),
+        new OriginMessage.Records(
+            state.getDirectory().matchId(),
+            pushedPosition,
+            position,
+            records,
+            state.getAccess().findUpdateAfter(pushedPosition, state.getDirectory().matchId())));
+    pushedPosition = position;
+  }
+
+  public void onEdgeMessage(OriginMessage.EdgeMessage message) {
+    clients.sendMessage(listSubscribers(message.edgeId()), message);
+  }
+
+  /** {@code lagging} is whether this replica has been without a majority for seconds. */
+  public void onSubscription(
+      Client client, OriginMessage.Subscription subscription, boolean lagging) {
+    long nowUs = context.getNowUs();
+    long timeoutUs =
+        clients.isLocal(client) ? SUBSCRIPTION_TIMEOUT_US : RELAYED_SUBSCRIPTION_TIMEOUT_US;
+    if (!subscribers.containsKey(client)) {
+      subscribers.values().removeIf(subscriber -> subscriber.expiryUs < nowUs);
+    }
+    Subscriber subscriber = subscribers.computeIfAbsent(client, key -> new Subscriber());
+    subscriber.edgeId = subscription.edgeId();
+    subscriber.matchId = subscription.matchId();
+    subscriber.deadlinesMs = subscription.deadlinesMs();
+    subscriber.expiryUs = nowUs + timeoutUs;
+    selectVideoPath(subscription.edgeId(), subscription.relayId());
+    if (time.isServing()) {
+      sendDueReplay(client, subscriber, subscription);
+      if (subscription.outdatedSequence() > 0) {
+        clients.sendMessage(client, replays.createRenewal(subscription.outdatedSequence()));
+      }
+    } else if (lagging && needsStaleReplay(client, subscription)) {
+      // The edge gets no timeline, so it tells its phones that it is stale.
+      clients.sendMessage(client, time.createStaleReply(subscription.heartbeat().sentUs()));
+      sendDueReplay(client, subscriber, subscription);
+    }
+  }
+
+  /**
+   * Returns the deadline that an earlier leader has pushed to an edge, or 0 if none reports one.
+   */
+  long findPushedDeadlineMs(SegmentId segment) {
+    return subscribers.values().stream()
+        .filter(subscriber -> subscriber.matchId == state.getDirectory().matchId())
+        .mapToLong(subscriber -> subscriber.deadlinesMs.getOrDefault(segment, 0L))
+        .max()
+        .orElse(0);
+  }
+
+  private void selectVideoPath(int edgeId, int relayId) {
+    subscribers.forEach(
+        (client, subscriber) -> {
+          if (subscriber.edgeId == edgeId) {
+            subscriber.carriesVideo =
+                relayId < 0 ? clients.isLocal(client) : relayId == client.replicaId();
+          }
+        });
+  }
+
+  /** Returns whether a new edge reaches no leader, and this replica has a state to give it. */
+  private boolean needsStaleReplay(Client client, OriginMessage.Subscription subscription) {
+    return clients.isLocal(client)
+        && subscription.position() == 0
+        && subscription.heartbeat().relayRequested()
+        && log.isCaughtUp()
+        && log.findPendingRestoreId() == 0
+        && time.isClockRunning()
+        && state.getAccess().isReady();
+  }
+
+  private void sendDueReplay(
+      Client client, Subscriber subscriber, OriginMessage.Subscription subscription) {
+    boolean sameMatch = subscription.matchId() == state.getDirectory().matchId();
+    int knownPosition = sameMatch ? subscription.position() : 0;
+    int knownSequence = sameMatch ? subscription.clipSequence() : 0;
+    List<Integer> knownState = List.of(knownPosition, knownSequence);
+    if (knownPosition >= position
+        || (sameMatch && !subscription.replayRequested())
+        || (knownState.equals(subscriber.replayedState)
+            && context.getNowUs() < subscriber.replayExpiryUs)) {
+      return;
+    }
+    byte[] replay = replays.createReplay(knownPosition, knownSequence, position).toBytes();
+    subscriber.replayedState = knownState;
+    subscriber.replayExpiryUs = context.getNowUs() + REPLAY_TIMEOUT_US + replay.length;
+    clients.sendBytes(List.of(client), replay);
+  }
+
+  /**
+   * Saved segments never change, so any replica answers, also without a quorum. The answer for a
+   * number in a gap is the next segment, whose manifest proves the gap.
+   */
+  public void onFetch(int connectionId, SegmentId requested) {
+    if (!log.isCaughtUp() || !state.isPublic(requested.streamId())) {
+      return;
+    }
+    for (SegmentId next : state.listSegments(requested.streamId(), requested.number(), 1)) {
+      SegmentId rendition = next.withRendition(requested.rendition());
+      if (state.hasKnownDeadline(next)) {
+        sendSegment(connectionId, state.isSaved(rendition) ? rendition : next);
+      }
+    }
+  }
+
+  private void sendSegment(int connectionId, SegmentId segment) {
+    if (cachedDirectory != state.getDirectoryRecord()) {
+      // The directory may have retired the key that signed the cached manifests.
+      cachedDirectory = state.getDirectoryRecord();
+      segmentCache.clear();
+      cachedBytes = 0;
+    }
+    byte[] answer = segmentCache.get(segment);
+    if (answer == null) {
+      OriginMessage.StoredSegment stored = state.readSegment(segment);
+      if (stored == null) {
+        return;
+      }
+      answer = stored.toBytes();
+      if (state.hasRecordedDeadline(segment)) {
+        cacheAnswer(segment, answer);
+      }
+    }
+    host.sendToClient(connectionId, answer);
+  }
+
+  private void cacheAnswer(SegmentId segment, byte[] answer) {
+    segmentCache.put(segment, answer);
+    cachedBytes += answer.length;
+    for (Iterator<byte[]> oldest = segmentCache.values().iterator();
+        cachedBytes > MAX_CACHED_BYTES; ) {
+      cachedBytes -= oldest.next().length;
+      oldest.remove();
+    }
+  }
+}

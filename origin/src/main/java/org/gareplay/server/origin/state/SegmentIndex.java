@@ -1,0 +1,165 @@
+package org.gareplay.server.origin.state;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.entry.SavedSegment;
+import org.jspecify.annotations.Nullable;
+
+/** Locates the saved segments of one stream or upload in the log, in 32 bytes per segment. */
+public final class SegmentIndex {
+  private int[] numbers = new int[4];
+  private int[] logIndexes = new int[4];
+  private long[] tokens = new long[4];
+
+  /** 0 until the log holds the deadline. */
+  private long[] deadlinesMs = new long[4];
+
+  /** The end of each segment on the stream's timeline, which counts only saved video. */
+  private long[] endsMs = new long[4];
+
+  private final BitSet keyFrames = new BitSet();
+  private final NavigableMap<Integer, StreamFormat> formatsByFirstIndex = new TreeMap<>();
+  private final Deque<Timeline.Gap> gaps = new ArrayDeque<>(0);
+  private int count;
+  private @Nullable SavedSegment latest;
+
+  void addSegment(int logIndex, long token, SavedSegment segment) {
+    int latestNumber = count == 0 ? -1 : numbers[count - 1];
+    WireReader.checkRange(
+        "previous number", segment.slot().previousNumber(), latestNumber, latestNumber);
+    if (count == tokens.length) {
+      numbers = Arrays.copyOf(numbers, 2 * count);
+      logIndexes = Arrays.copyOf(logIndexes, 2 * count);
+      tokens = Arrays.copyOf(tokens, 2 * count);
+      deadlinesMs = Arrays.copyOf(deadlinesMs, 2 * count);
+      endsMs = Arrays.copyOf(endsMs, 2 * count);
+    }
+    if (latest == null || !latest.format().equals(segment.format())) {
+      formatsByFirstIndex.put(count, segment.format());
+    }
+    if (latest != null
+        && segment.slot().number() - latestNumber
+            > Timeline.MIN_GAP_MS / latest.slot().segmentMs()) {
+      if (gaps.size() == Timeline.MAX_GAP_COUNT) {
+        gaps.removeFirst();
+      }
+      gaps.addLast(new Timeline.Gap(latestNumber, segment.slot().number()));
+    }
+    keyFrames.set(count, segment.keyFrame());
+    endsMs[count] = getStartMs(count) + segment.durationMs();
+    numbers[count] = segment.slot().number();
+    logIndexes[count] = logIndex;
+    tokens[count++] = token;
+    latest = segment;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public @Nullable SavedSegment getLatest() {
+    return latest;
+  }
+
+  /** Returns the gaps that a timeline lists. */
+  public List<Timeline.Gap> listGaps() {
+    return List.copyOf(gaps);
+  }
+
+  public int getNumber(int index) {
+    return numbers[Objects.checkIndex(index, count)];
+  }
+
+  public int getLogIndex(int index) {
+    return logIndexes[Objects.checkIndex(index, count)];
+  }
+
+  public long getToken(int index) {
+    return tokens[Objects.checkIndex(index, count)];
+  }
+
+  long getDeadlineMs(int index) {
+    return deadlinesMs[Objects.checkIndex(index, count)];
+  }
+
+  void setDeadlineMs(int index, long deadlineMs) {
+    deadlinesMs[WireReader.checkRange("segment index", index, 0, count - 1)] = deadlineMs;
+  }
+
+  /** Returns the position of a segment on the timeline; {@link #getCount} gives its end. */
+  long getStartMs(int index) {
+    return index == 0 ? 0 : endsMs[Objects.checkIndex(index - 1, count)];
+  }
+
+  /** Returns the index of the segment that is playing at {@code positionMs} of the timeline. */
+  int findPosition(long positionMs) {
+    int index = Arrays.binarySearch(endsMs, 0, count, positionMs);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  /** Returns the last index up to {@code index} that has a key frame, or -1. */
+  int findPreviousKeyFrame(int index) {
+    return keyFrames.previousSetBit(index);
+  }
+
+  /** Returns the first index from {@code index} on that has a key frame, or -1. */
+  int findNextKeyFrame(int index) {
+    return keyFrames.nextSetBit(index);
+  }
+
+  /** Returns the index from which the format of segment {@code index} applies. */
+  int findFormatStart(int index) {
+    return Objects.requireNonNull(formatsByFirstIndex.floorKey(index));
+  }
+
+  /** Returns the index at which the format of segment {@code index} ends, exclusive. */
+  int findFormatEnd(int index) {
+    return Objects.requireNonNullElse(formatsByFirstIndex.higherKey(index), count);
+  }
+
+  List<MatchState.FormatPeriod> listFormats() {
+    return formatsByFirstIndex.entrySet().stream()
+        .map(
+            entry ->
+                new MatchState.FormatPeriod(
+                    getStartMs(entry.getKey()), entry.getValue().renditionKbps()))
+        .toList();
+  }
+
+  StreamFormat getFormat(int index) {
+    return Objects.requireNonNull(formatsByFirstIndex.get(findFormatStart(index)));
+  }
+
+  /** Returns the index of segment {@code number}, or a negative value if it does not exist. */
+  int findNumber(int number) {
+    return Arrays.binarySearch(numbers, 0, count, number);
+  }
+
+  /** Returns how many segments have a number below {@code number}. */
+  public int countBelow(int number) {
+    int index = findNumber(number);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  public boolean endsWithToken(long token) {
+    return count > 0 && tokens[count - 1] == token;
+  }
+
+  /** Returns the index of the segment that was saved under {@code token}, or -1. */
+  public int findToken(long token) {
+    int index = count - 1;
+    while (index >= 0 && tokens[index] != token) {
+      index--;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,2 @@
+/** The state of a match, derived from its committed log entries. */
+package org.gareplay.server.origin.state;

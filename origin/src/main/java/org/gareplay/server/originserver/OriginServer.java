@@ -1,0 +1,166 @@
+package org.gareplay.server.originserver;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.api.ApiRouter;
+import org.gareplay.server.api.ClipRoutes;
+import org.gareplay.server.api.SegmentReader;
+import org.gareplay.server.api.StreamRoutes;
+import org.gareplay.server.api.TicketRoutes;
+import org.gareplay.server.api.UploadRoutes;
+import org.gareplay.server.fancamera.FeedRoutes;
+import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.runtime.OriginOptions;
+import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.storage.Directories;
+import org.gareplay.server.transport.HttpService;
+import org.gareplay.server.transport.VenueFile;
+
+/** An origin process: one replica and its HTTP API. */
+public final class OriginServer implements AutoCloseable {
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(6);
+
+  private final OriginReplica replica;
+  private final HttpService http;
+  private final ApiRouter router;
+  private final FeedRoutes feeds;
+
+  private OriginServer(OriginOptions options, OriginReplica replica) throws IOException {
+    this.replica = replica;
+    // The replica has locked its data directory, so these files belong to a process that ended.
+    Path temporaryDirectory = options.getTemporaryDirectory();
+    Directories.deleteRecursively(temporaryDirectory);
+    Files.createDirectory(temporaryDirectory);
+    feeds = new FeedRoutes(replica);
+    SegmentReader downloads = new SegmentReader(replica);
+    VenueFile.Node node = options.venue().origins().get(options.replicaId());
+    http =
+        new HttpService(
+            node.getHttpAddress(),
+            node.fanPort(),
+            options.keys(),
+            config -> config.http.prefer405over404 = true);
+    router = new ApiRouter(http, replica);
+    feeds.addRoutes(router);
+    new StreamRoutes(replica, downloads).addRoutes(router);
+    new ClipRoutes(replica).addRoutes(router);
+    new PreviewRoutes(replica, feeds, downloads, temporaryDirectory).addRoutes(router);
+    new UploadRoutes(replica, temporaryDirectory).addRoutes(router);
+    new TicketRoutes(replica).addRoutes(router);
+    addServerRoutes();
+    registerMeters(http.getRegistry());
+    http.setHealthCheck(() -> getStatus().problem() == null);
+    http.start();
+  }
+
+  /** Returns once both ports are bound. Does not wait for the peers. */
+  public static OriginServer start(OriginOptions options) throws IOException {
+    OriginReplica replica = OriginReplica.start(options);
+    try {
+      return new OriginServer(options, replica);
+    } catch (IOException | RuntimeException e) {
+      replica.close();
+      throw e;
+    }
+  }
+
+  private OriginStatus getStatus() {
+    OriginStatus status = replica.getStatus();
+    String problem = status.problem() == null ? feeds.findRecordingProblem() : null;
+    return problem == null ? status : status.withCopyingProblem(problem);
+  }
+
+  private void addServerRoutes() {
+    router.addMonitorRoute("status", context -> context.json(getStatus()));
+    router.addOperatorRoute(
+        "POST keys/rotate",
+        context -> {
+          byte[] privateKey = new byte[Ed25519.SECRET_KEY_SIZE];
+          Ed25519.generatePrivateKey(new SecureRandom(), privateKey);
+          int keyIndex =
+              Integer.parseInt(replica.executeCommand(new Command.RotateKey(privateKey)));
+          context.json(
+              Map.of(
+                  "key_index",
+                  keyIndex,
+                  "public_key",
+                  HexFormat.of().formatHex(SignedRecord.derivePublicKey(privateKey))));
+        });
+    http.getRoutes()
+        .get(
+            "/openapi.yaml",
+            context ->
+                context
+                    .contentType("application/yaml")
+                    .result(
+                        Objects.requireNonNull(
+                            OriginServer.class.getResourceAsStream("openapi.yaml"))));
+  }
+
+  private void registerMeters(MeterRegistry registry) {
+    Map<String, ToDoubleFunction<OriginStatus>> gauges =
+        Map.of(
+            "healthy", status -> status.problem() == null ? 1 : 0,
+            "leader", status -> status.replica().role() == ReplicaStatus.Role.LEADER ? 1 : 0,
+            "term", status -> status.replica().term(),
+            "applied.index", status -> status.replica().appliedIndex(),
+            "reachable.peers", status -> status.replica().reachablePeerIds().size(),
+            "missing.files", status -> status.replica().missingFileCount(),
+            "disk.free.bytes", status -> status.replica().freeBytes(),
+            "fsync.seconds", status -> status.replica().lastSyncUs() / 1e6,
+            "clips", OriginStatus::clipCount,
+            "edges", OriginStatus::edgeCount);
+    gauges.forEach(
+        (name, value) ->
+            Gauge.builder("gareplay.origin." + name, () -> value.applyAsDouble(getStatus()))
+                .register(registry));
+    FunctionCounter.builder(
+            "gareplay.origin.segments", replica, source -> source.getStatus().segmentCount())
+        .register(registry);
+    FunctionCounter.builder(
+            "gareplay.origin.malformed.messages",
+            replica,
+            source -> source.getStatus().malformedMessageCount())
+        .register(registry);
+  }
+
+  public OriginReplica getReplica() {
+    return replica;
+  }
+
+  public int getHttpPort() {
+    return http.getPort();
+  }
+
+  public FeedRoutes getFeeds() {
+    return feeds;
+  }
+
+  public List<String> listRoutes() {
+    return router.listRoutes();
+  }
+
+  /** Lets running requests finish, then stops the replica. */
+  @Override
+  public synchronized void close() {
+    router.drainRequests(SHUTDOWN_TIMEOUT);
+    feeds.close();
+    http.close();
+    replica.close();
+  }
+}

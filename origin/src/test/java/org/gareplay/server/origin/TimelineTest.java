@@ -1,0 +1,359 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.origin.VirtualCluster.EDGE;
+import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Timeline;
+import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.replication.StartMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The signed timeline, the deadlines that it promises, and the paths on which it reaches edges. */
+class TimelineTest extends ShortSegmentFixture {
+  @Test
+  void shouldSignAtASteadyPaceWhileTheCameraIsSilent() {
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(10_000);
+
+    assertThat(getMaxTimelineAgeMs(3000)).isLessThan(Timeline.INTERVAL_MS + 5);
+    assertThat(getLatestTimeline().streams())
+        .extracting(Timeline.Stream::latestNumber)
+        .containsExactly(14);
+  }
+
+  @Test
+  void shouldListTheNewestGapsAlsoAfterARestart() {
+    StreamFormat shortFormat = cluster.format;
+    for (int count = 0; count <= Timeline.MAX_GAP_COUNT; count++) {
+      for (StreamFormat format :
+          List.of(new StreamFormat(400, 2000, shortFormat.renditionKbps()), shortFormat)) {
+        cluster.crashNode(PUBLISHER);
+        cluster.format = format;
+        cluster.startNode(PUBLISHER);
+        cluster.advanceMs(2500);
+      }
+    }
+    List<Timeline.Gap> expected =
+        cluster.acknowledged.stream()
+            .map(
+                manifest ->
+                    new Timeline.Gap(manifest.previousNumber(), manifest.segment().number()))
+            .filter(gap -> gap.nextNumber() - gap.previousNumber() > 1000)
+            .skip(1)
+            .toList();
+    for (int id = 0; id < 3; id++) {
+      cluster.crashNode(id);
+      cluster.startNode(id);
+    }
+    cluster.advanceMs(5000);
+
+    assertThat(getLatestTimeline().streams().get(0).gaps())
+        .hasSize(Timeline.MAX_GAP_COUNT)
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void shouldNameABacklogUntilItsDeadlinesHavePassed() {
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber())
+        .isEqualTo(Timeline.Stream.NO_BACKLOG);
+    cluster.setIsolated(PUBLISHER, true);
+    int firstIndex = cluster.acknowledged.size();
+    cluster.advanceMs(6000);
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(1500);
+
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber())
+        .isEqualTo(cluster.acknowledged.get(firstIndex).segment().number());
+    cluster.advanceMs(3000);
+    assertThat(getLatestTimeline().streams().get(0).backlogNumber())
+        .isEqualTo(Timeline.Stream.NO_BACKLOG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 1000, 7400, 60_000})
+  void shouldLeaveAGapSoThatSkippingOnScheduleCostsNoLaterVideo(int pauseMs) {
+    cluster.advanceMs(100);
+    Timeline lastHeard = getLatestTimeline();
+    cluster.capturing = false;
+    cluster.advanceMs(pauseMs);
+    cluster.capturing = true;
+    cluster.advanceMs(3000);
+    cluster.assertConverged();
+
+    Manifest resumed = cluster.acknowledged.get(15);
+    assertThat(resumed.previousNumber()).isEqualTo(14);
+    assertThat(resumed.segment().number()).isEqualTo(15 + pauseMs / 200);
+    for (Manifest manifest : cluster.acknowledged.subList(15, cluster.acknowledged.size())) {
+      assertThat(
+              lastHeard.getEarliestDeadlineMs(
+                  lastHeard.streams().get(0), manifest.segment().number()))
+          .isBetween(manifest.deadlineMs() - 100, manifest.deadlineMs());
+    }
+    cluster.feed.fetchSegment(resumed.segment().withNumber(15));
+    cluster.advanceMs(10);
+    assertThat(cluster.edge.fetchedHashes).containsOnlyKeys(resumed.segment());
+  }
+
+  @Test
+  void shouldKeepTheScheduleWhenACameraCrashCutsASegmentShort() {
+    try (VirtualCluster longSegments = new VirtualCluster(3, 1)) {
+      longSegments.advanceMs(4250);
+      longSegments.crashNode(PUBLISHER);
+      longSegments.capturing = false;
+      longSegments.startNode(PUBLISHER);
+      longSegments.assertConverged();
+
+      Timeline before = longSegments.edge.timelinesByArrivalUs.floorEntry(4_250_000L).getValue();
+      Manifest interrupted = longSegments.acknowledged.get(2);
+      assertThat(interrupted.durationMs()).isEqualTo(200);
+      assertThat(
+              interrupted.deadlineMs() - before.getEarliestDeadlineMs(before.streams().get(0), 2))
+          .isBetween(0L, 100L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldSignNothingOnceCutFromTheFollowersOrPaused(boolean paused) {
+    int leaderId = cluster.getLeaderId();
+    long faultMs = cluster.nowUs / 1000;
+    List<Timeline> signedBefore = List.copyOf(cluster.timelines);
+    IntStream.range(0, 3).forEach(id -> setCut(leaderId, id, true));
+    cluster.nodes.get(leaderId).pausedUntilUs = paused ? cluster.nowUs + 3_000_000 : 0;
+    cluster.advanceMs(450);
+    assertThat(cluster.timelines).containsExactlyElementsOf(signedBefore);
+
+    cluster.advanceMs(4000);
+    assertThat(getMaxTimelineAgeMs(faultMs)).isLessThan(1200);
+    cluster.setIsolated(leaderId, false);
+    cluster.assertConverged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, true, true",
+    "4, true, false",
+    "4, false, true",
+    "3, true, true",
+    "3, true, false",
+    "3, false, true"
+  })
+  void shouldServeAClientThatIsCutFromTheLeaderThroughAFollower(
+      int clientId, boolean upstream, boolean downstream) {
+    int leaderId = cluster.getLeaderId();
+    cluster.cutLinks[clientId][leaderId] = upstream;
+    cluster.cutLinks[leaderId][clientId] = downstream;
+    cluster.advanceMs(10_000);
+    // The relaying follower is one of these two.
+    for (int followerId : List.of((leaderId + 1) % 3, (leaderId + 2) % 3)) {
+      setCut(clientId, followerId, true);
+      cluster.advanceMs(3000);
+      setCut(clientId, followerId, false);
+    }
+    cluster.feed.sendToEdges(EdgeHost.ALL_EDGES, new byte[1]);
+    cluster.advanceMs(100);
+    assertThat(cluster.edge.edgeMessages).hasSize(1);
+    assertThat(cluster.edge.generationTimesUs.keySet())
+        .containsAll(cluster.acknowledged.get(cluster.acknowledged.size() - 1).generations());
+    setCut(clientId, leaderId, false);
+    cluster.advanceMs(2000);
+    cluster.assertConverged();
+
+    assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+    assertThat(getMaxTimelineAgeMs(3000)).isLessThan(400);
+    assertThat(cluster.acknowledged).hasSameSizeAs(cluster.capturedHashes);
+    for (Manifest manifest : cluster.acknowledged) {
+      assertThat(
+              cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000 - manifest.capturedAtMs())
+          .isLessThan(clientId == EDGE ? 400 : 700);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 300, 900})
+  void shouldGiveEverySegmentTheWholePlayoutDelayAndKeepUpOnSlowDisks(int fsyncMs) {
+    cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 1000L * fsyncMs);
+    cluster.advanceMs(30_000);
+
+    for (Manifest manifest : cluster.edge.manifests.values()) {
+      long arrivalMs = cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000;
+      assertThat(manifest.deadlineMs() - arrivalMs)
+          .isBetween(PLAYOUT_DELAY_MS - 2L, PLAYOUT_DELAY_MS + 10L);
+      assertThat(arrivalMs - manifest.capturedAtMs()).isLessThan(4 * fsyncMs + 10);
+    }
+    assertThat(cluster.edge.manifests.size()).isGreaterThan(2 * (165 - 4 * fsyncMs / 200 - 2));
+  }
+
+  /** The leader crashes at each step of a commit, which takes about 13 ms. */
+  @Test
+  void shouldKeepThePlayoutDelayAndOneDeadlineThroughAFailoverDuringACommit() {
+    for (int round = 0; round < 20; round++) {
+      cluster.advanceMs(200 - cluster.nowUs / 1000 % 200 + round);
+      int leaderId = cluster.getLeaderId();
+      cluster.crashNode(leaderId);
+      cluster.advanceMs(1500);
+      cluster.startNode(leaderId);
+      cluster.advanceMs(1000);
+    }
+    cluster.assertConverged();
+
+    assertThat(cluster.changedDeadlineCount).isZero();
+    assertThat(cluster.edge.manifests).isEqualTo(cluster.published);
+    for (Manifest manifest : cluster.published.values()) {
+      assertThat(
+              manifest.deadlineMs() - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000)
+          .isGreaterThan(PLAYOUT_DELAY_MS - 10);
+      for (int id = 0; id < 3; id++) {
+        assertThat(cluster.getOrigin(id).getMatch().readManifest(manifest.segment()))
+            .isEqualTo(manifest);
+      }
+    }
+  }
+
+  @Test
+  void shouldKeepOneDeadlineIfAllReplicasCrashJustAfterAPublication() {
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
+  /** A killed process loses none of its writes, whereas a power loss drops the unsynced ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOneDeadlineIfAllReplicasFailAtAnyStepOfACommit(boolean powerLost) {
+    for (int round = 0; round < 30; round++) {
+      cluster.advanceMs(200 - cluster.nowUs / 1000 % 200 + round);
+      for (int id = 0; id < 3; id++) {
+        if (powerLost) {
+          cluster.crashNode(id);
+        }
+        cluster.startNode(id);
+      }
+      cluster.advanceMs(1500);
+    }
+    cluster.assertConverged();
+
+    MatchState match = cluster.getOrigin(0).getMatch();
+    assertThat(cluster.acknowledged)
+        .allMatch(manifest -> manifest.equals(match.readManifest(manifest.segment())));
+    assertThat(powerLost ? 0 : cluster.changedDeadlineCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepADeadlineThatOnlyAnEdgeHasReceived(boolean powerLost) {
+    loseNextDeadline(powerLost);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.acknowledged.size()).isGreaterThan(30);
+    assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("No reachable server knows whether the manifest left")
+  void shouldKeepADeadlineThatOnlyACrashedEdgeHasReceived() {
+    loseNextDeadline(true);
+    cluster.restartNode(EDGE, StartMode.NORMAL);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.changedDeadlineCount).isZero();
+  }
+
+  /** The leader publishes one more segment, whose deadline reaches no other replica's disk. */
+  private void loseNextDeadline(boolean powerLost) {
+    int leaderId = cluster.getLeaderId();
+    int publishedCount = cluster.published.size();
+    cluster.messageFilter =
+        (receiverId, message) -> receiverId > 2 || cluster.published.size() == publishedCount;
+    while (cluster.published.size() == publishedCount) {
+      cluster.runNextEvent();
+    }
+    cluster.messageFilter = (receiverId, message) -> true;
+    for (int id = 0; id < 3; id++) {
+      if (powerLost) {
+        cluster.nodes.get(id).disk.cutPower();
+        cluster.crashNode(id);
+      } else {
+        setCut(leaderId, id, true);
+      }
+    }
+    if (powerLost) {
+      cluster.advanceMs(500);
+      IntStream.range(0, 3).forEach(cluster::startNode);
+    }
+  }
+
+  /** The deadlines' entries wait behind queued video. */
+  @Test
+  void shouldKeepAcknowledgedDeadlinesThatAFailoverFindsUnrecorded() {
+    int leaderId = cluster.getLeaderId();
+    cluster.replicaLinkBytesPerSecond = 8000;
+    cluster.advanceMs(10_000);
+    cluster.crashNode(leaderId);
+    cluster.replicaLinkBytesPerSecond = 0;
+    cluster.advanceMs(3000);
+
+    MatchState match = cluster.getOrigin(cluster.getLeaderId()).getMatch();
+    assertThat(cluster.acknowledged)
+        .allMatch(manifest -> manifest.equals(match.readManifest(manifest.segment())));
+  }
+
+  @Test
+  void shouldSignNoManifestOnAFollowerThatLacksTheDeadline() {
+    int followerId = (cluster.getLeaderId() + 1) % 3;
+    Origin follower = cluster.getOrigin(followerId);
+    SegmentId next = cluster.acknowledged.get(14).segment().withNumber(15);
+    List<Manifest> answers = new ArrayList<>();
+    cluster.messageFilter =
+        (receiverId, message) -> {
+          if (receiverId == EDGE
+              && OriginMessage.parseMessage(message)
+                  instanceof OriginMessage.StoredSegment stored) {
+            answers.add((Manifest) stored.manifest().getBody());
+          }
+          return true;
+        };
+    while (answers.isEmpty()) {
+      cluster.runNextEvent();
+      follower.onEdgeMessage(cluster.nowUs, EDGE, new OriginMessage.Fetch(next).toBytes());
+    }
+
+    assertThat(answers).containsOnly(cluster.published.get(next));
+  }
+
+  private void setCut(int firstId, int secondId, boolean cut) {
+    cluster.cutLinks[firstId][secondId] = cut;
+    cluster.cutLinks[secondId][firstId] = cut;
+  }
+
+  private Timeline getLatestTimeline() {
+    return cluster.edge.timelinesByArrivalUs.lastEntry().getValue();
+  }
+
+  /** Returns the highest age that the edge's newest timeline has reached since {@code startMs}. */
+  private long getMaxTimelineAgeMs(long startMs) {
+    NavigableMap<Long, Timeline> timelines = cluster.edge.timelinesByArrivalUs;
+    return LongStream.range(startMs, cluster.nowUs / 1000)
+        .map(timeMs -> timeMs - timelines.floorEntry(1000 * timeMs).getValue().timeMs())
+        .max()
+        .orElseThrow();
+  }
+}

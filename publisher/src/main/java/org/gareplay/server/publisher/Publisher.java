@@ -1,0 +1,329 @@
+package org.gareplay.server.publisher;
+
+import java.util.SplittableRandom;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.feed.LeaderLink;
+import org.gareplay.server.feed.ReceiptFile;
+import org.gareplay.server.message.MatchClock;
+import org.gareplay.server.message.Names;
+import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.message.PublisherIds;
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.storage.SyncQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one live stream to the origin, without I/O of its own. Each chunk goes through the spool,
+ * which keeps it until its segment is acknowledged. Every {@code nowUs} is a monotonic time that
+ * starts at the wall-clock time.
+ *
+ * <p>The origin numbers the segments and recognises a retry by the segment's random token, so a
+ * publisher needs no memory of earlier runs. It sends a window of segments ahead of the
+ * acknowledgements, so an overloaded origin slows it down.
+ */
+public final class Publisher {
+  private static final long PROBE_INTERVAL_US = 50_000;
+
+  /** Leaves time to reach the leader through a follower within 1 s. */
+  private static final long LEADER_TIMEOUT_US = 500_000;
+
+  private final String stream;
+  private final StreamFormat format;
+  private final int replicaCount;
+  private final long randomSeed;
+  private final PublisherHost host;
+  private final Spool spool;
+  private final @Nullable Long previousRunId;
+  private final ReceiptFile receipts;
+  private final SyncQueue syncQueue;
+  private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
+
+  private @Nullable SplittableRandom random;
+  private long publisherId;
+  private boolean runIdWritten;
+  private long nextProbeUs;
+
+  /** The replica that takes the chunks, or -1 until a probe is answered. */
+  private int receiverId = -1;
+
+  private long sentSequence;
+
+  /** Changes whenever sending restarts, which makes the replies to earlier probes obsolete. */
+  private int attempt;
+
+  /** The permanent refusal of the oldest segment, if there is one. */
+  private OriginMessage.@Nullable Refusal rejection;
+
+  private boolean onBackup;
+  private String lastRefusalReason = "";
+  private OriginMessage.Title title = OriginMessage.Title.NONE;
+  private long segmentToken;
+  private boolean drainOnly;
+  private boolean diskFull;
+  private boolean standby;
+  private boolean atSegmentStart = true;
+
+  /** Whether a chunk did not fit on the disk, and no segment with a key frame has started since. */
+  private boolean overflowing;
+
+  /** {@code format} applies to new chunks; those in the spool keep their own. */
+  public Publisher(
+      String stream,
+      StreamFormat format,
+      int replicaCount,
+      long randomSeed,
+      PublisherHost host,
+      Disk disk) {
+    this.stream = Names.checkStreamName(stream);
+    this.format = format;
+    this.replicaCount = replicaCount;
+    this.randomSeed = randomSeed;
+    this.host = host;
+    spool = new Spool(disk, stream);
+    previousRunId = spool.readRunId();
+    receipts = new ReceiptFile(disk);
+    link.addReceipt(receipts.getLatest());
+    syncQueue = new SyncQueue(disk, host::requestDiskSync);
+  }
+
+  /** Sets the title that fans see; "" keeps the stream's. Must precede {@link #onTimer}. */
+  public void setTitle(String text) {
+    title = new OriginMessage.Title(Names.checkStreamTitle(text), /* replacing= */ true);
+  }
+
+  /**
+   * Replaces the random token of the next segment, so that the origin saves it once if several
+   * publishers have it. Must precede each segment, with a {@code token} other than 0.
+   */
+  public void setSegmentToken(long token) {
+    segmentToken = token;
+  }
+
+  /** Tells the operator whether a backup input replaces the camera. */
+  public void setOnBackup(boolean onBackup) {
+    this.onBackup = onBackup;
+  }
+
+  /**
+   * Declares that this run adds no chunk, so it claims the stream only for what the spool holds.
+   */
+  public void setDrainOnly() {
+    drainOnly = true;
+  }
+
+  /** Mixes the start time into the seed, so that a restart with the same seed reuses no token. */
+  private SplittableRandom ensureStarted(long nowUs) {
+    if (random == null) {
+      random =
+          new SplittableRandom(
+              new SplittableRandom(randomSeed + stream.hashCode()).nextLong() + nowUs);
+      long randomBits = random.nextLong();
+      publisherId =
+          previousRunId == null
+              ? randomBits
+              : PublisherIds.createSuccessorId(previousRunId, randomBits);
+    }
+    return random;
+  }
+
+  /**
+   * Adds a chunk whose capture ended at {@code capturedAtUs}. {@code endOfFeed} marks the last
+   * chunk of the feed. While the disk is full, new video is discarded and older video still sent.
+   */
+  public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
+    MatchClock clock = link.getClock();
+    long capturedAtMs =
+        clock.isRunning() ? clock.convertPastUs(capturedAtUs) / 1000 : MatchClock.UNKNOWN;
+    boolean alreadyReported = overflowing && !atSegmentStart;
+    diskFull = !spool.hasSpaceFor(chunk);
+    overflowing = diskFull || (overflowing && !(atSegmentStart && chunk.keyFrame()));
+    atSegmentStart = chunk.isEndOfSegment();
+    if (!overflowing) {
+      spool.appendChunk(
+          chunk,
+          new Spool.CaptureTime(capturedAtMs, capturedAtUs),
+          endOfFeed,
+          format,
+          segmentToken != 0 ? segmentToken : ensureStarted(nowUs).nextLong() | 1);
+    } else if (!alreadyReported) {
+      spool.interruptCapture();
+      host.onRefused("the spool's disk is full", true);
+    }
+    discardRejectedSegment(nowUs);
+    sendChunks();
+    syncQueue.runAfterSync(() -> {});
+    syncQueue.startPendingSync(nowUs);
+  }
+
+  public void onMessage(long nowUs, int replicaId, byte[] bytes) {
+    OriginMessage message;
+    try {
+      message = OriginMessage.parseMessage(bytes);
+    } catch (MalformedMessageException e) {
+      reportRefusal("malformed message from replica " + replicaId + ": " + e.getMessage());
+      return;
+    }
+    if (message instanceof OriginMessage.LeaderReply reply) {
+      if (getState() == OriginMessage.PublisherState.UNSYNCHRONISED) {
+        nextProbeUs = nowUs;
+      }
+      link.onReply(nowUs, replicaId, reply);
+      storeReceipt(nowUs, reply.receipt());
+    } else if (message instanceof OriginMessage.StandbyNotice) {
+      standby = true;
+    } else if (message instanceof OriginMessage.ProbeReply reply) {
+      standby = false;
+      title = new OriginMessage.Title(title.text(), /* replacing= */ false);
+      if (rejection == null
+          && reply.attempt() == attempt
+          && replicaId == link.getReplicaId(nowUs)
+          && (replicaId != receiverId || reply.nextSequence() < reply.sentSequence())) {
+        restartSending(reply.nextSequence() < 0 ? -1 : replicaId, reply.nextSequence());
+      }
+    } else if (message instanceof OriginMessage.Acknowledgement acknowledgement
+        && isOldestSegment(acknowledgement.segmentToken())
+        && spool.isOldestComplete()) {
+      lastRefusalReason = "";
+      removeOldestSegment(nowUs);
+      if (!runIdWritten && spool.writeRunId(publisherId)) {
+        runIdWritten = true;
+        syncQueue.runAfterSync(() -> {});
+      }
+      storeReceipt(nowUs, acknowledgement.receipt());
+      host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());
+      sendChunks();
+    } else if (message instanceof OriginMessage.Refusal refusal
+        && isOldestSegment(refusal.segmentToken())) {
+      restartSending(-1, 0);
+      if (refusal.permanent()) {
+        rejection = refusal;
+      }
+      if (!discardRejectedSegment(nowUs)) {
+        reportRefusal(refusal.reason());
+      }
+    }
+  }
+
+  private void storeReceipt(long nowUs, OriginMessage.CommitReceipt receipt) {
+    link.addReceipt(receipt);
+    if (receipts.storeReceipt(receipt)) {
+      syncQueue.runAfterSync(() -> {});
+      syncQueue.startPendingSync(nowUs);
+    }
+  }
+
+  /** Waits for the segment's last chunk, because its remainder must not become a segment. */
+  private boolean discardRejectedSegment(long nowUs) {
+    if (rejection == null || !spool.isOldestComplete()) {
+      return false;
+    }
+    String reason = rejection.reason();
+    removeOldestSegment(nowUs);
+    host.onRefused(reason, true);
+    return true;
+  }
+
+  private void removeOldestSegment(long nowUs) {
+    spool.removeOldestSegment();
+    rejection = null;
+    if (receiverId < 0 || sentSequence < spool.getStartSequence()) {
+      restartSending(-1, 0);
+      nextProbeUs = nowUs;
+    }
+  }
+
+  private boolean isOldestSegment(long segmentToken) {
+    Spool.Header oldest = spool.getOldestHeader();
+    return oldest != null && oldest.token() == segmentToken;
+  }
+
+  private void reportRefusal(String reason) {
+    if (!reason.equals(lastRefusalReason)) {
+      lastRefusalReason = reason;
+      host.onRefused(reason, false);
+    }
+  }
+
+  private void restartSending(int replicaId, long sequence) {
+    attempt++;
+    receiverId = replicaId;
+    sentSequence = Math.max(sequence, spool.getStartSequence());
+    sendChunks();
+  }
+
+  private void sendChunks() {
+    long windowEnd =
+        spool.getWindowEnd(OriginMessage.MAX_WINDOW_SEGMENT_COUNT, OriginMessage.WINDOW_BYTES);
+    for (; receiverId >= 0 && sentSequence < windowEnd; sentSequence++) {
+      Spool.Entry entry = spool.readChunk(sentSequence);
+      host.sendToOrigin(
+          receiverId,
+          new OriginMessage.Chunk(
+                  stream,
+                  publisherId,
+                  sentSequence,
+                  entry.header().format(),
+                  entry
+                      .time()
+                      .toCapture(entry.header(), entry.chunk().getDurationMs(), link.getClock()),
+                  entry.endOfFeed(),
+                  entry.chunk())
+              .toBytes());
+    }
+  }
+
+  public void onDiskSynced(long nowUs) {
+    syncQueue.onDiskSynced(nowUs);
+    syncQueue.startPendingSync(nowUs);
+  }
+
+  public void onTimer(long nowUs) {
+    ensureStarted(nowUs);
+    if (nowUs < nextProbeUs) {
+      return;
+    }
+    nextProbeUs = nowUs + PROBE_INTERVAL_US;
+    Spool.Header oldest = spool.getOldestHeader();
+    if (oldest == null && (drainOnly || diskFull)) {
+      // A probe would set the stream's format, and keep a standby from taking over.
+      return;
+    }
+    for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
+      host.sendToOrigin(
+          replicaId,
+          new OriginMessage.Probe(
+                  link.createHeartbeat(nowUs, replicaId),
+                  stream,
+                  publisherId,
+                  oldest == null ? format : oldest.format(),
+                  getState(),
+                  spool.describeOldestChunk(link.getClock()),
+                  spool.getStartSequence(),
+                  sentSequence,
+                  attempt,
+                  title,
+                  onBackup)
+              .toBytes());
+    }
+  }
+
+  private OriginMessage.PublisherState getState() {
+    if (!link.getClock().isRunning() && spool.getSegmentCount() > 0) {
+      return OriginMessage.PublisherState.UNSYNCHRONISED;
+    }
+    return standby ? OriginMessage.PublisherState.STANDBY : OriginMessage.PublisherState.READY;
+  }
+
+  /** Returns 0 before the first {@link #onTimer}. */
+  public long getNextTimerUs() {
+    return nextProbeUs;
+  }
+
+  /** Returns the number of unacknowledged segments, including the one being captured. */
+  public int getSpooledSegmentCount() {
+    return spool.getSegmentCount();
+  }
+}

@@ -1,0 +1,242 @@
+package org.gareplay.server.publisher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.message.Names;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.MessageClient;
+import org.gareplay.server.transport.NodeRunner;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.ServerClock;
+import org.gareplay.server.transport.VenueFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Publisher} on real sockets and files. Thread-safe. */
+public final class PublisherClient implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PublisherClient.class);
+
+  private final String stream;
+  private final NodeRunner runner;
+  private final Consumer<Manifest> acknowledgementListener;
+  private final Publisher publisher;
+  private final List<MessageClient> replicas = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Boolean>> drainWaiters = new ArrayList<>();
+  private volatile Set<Integer> unreachableReplicas = Set.of();
+  private final Map<String, Integer> discardCountsByReason = new ConcurrentSkipListMap<>();
+
+  /** A standby discards segments for hours, so a reason is logged once between acknowledgements. */
+  private String loggedDiscardReason = "";
+
+  private PublisherClient(
+      String stream,
+      StreamFormat format,
+      int replicaCount,
+      NodeRunner runner,
+      Consumer<Manifest> acknowledgementListener) {
+    this.stream = stream;
+    this.runner = runner;
+    this.acknowledgementListener = acknowledgementListener;
+    publisher =
+        new Publisher(
+            stream,
+            format,
+            replicaCount,
+            new SecureRandom().nextLong(),
+            new Host(),
+            runner.getDisk());
+  }
+
+  /** Starts a publisher that keeps the stream's title. */
+  public static PublisherClient start(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      StreamFormat format,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener)
+      throws IOException {
+    return start(
+        venue, keys, stream, format, spoolDirectory, acknowledgementListener, publisher -> {});
+  }
+
+  /**
+   * Starts to send what the spool holds.
+   *
+   * @param acknowledgementListener receives the manifest of each segment's top rendition, and must
+   *     not block
+   * @param initializer may call {@link Publisher#setTitle} or {@link Publisher#setDrainOnly}
+   */
+  public static PublisherClient start(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      StreamFormat format,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener,
+      Consumer<Publisher> initializer)
+      throws IOException {
+    NodeRunner runner =
+        new NodeRunner(
+            "publisher-" + Names.checkStreamName(stream), spoolDirectory, ServerClock::getNowUs);
+    try {
+      PublisherClient client =
+          new PublisherClient(
+              stream, format, venue.origins().size(), runner, acknowledgementListener);
+      initializer.accept(client.publisher);
+      for (VenueFile.Node node : venue.origins()) {
+        int replicaId = client.replicas.size();
+        client.replicas.add(
+            MessageClient.connect(
+                runner.getLoop(),
+                node.getMessageAddress(),
+                keys,
+                Role.PUBLISHER,
+                message -> runner.runEvent(nowUs -> client.onMessage(nowUs, replicaId, message))));
+      }
+      runner.startTimer(client.publisher::getNextTimerUs, client.publisher::onTimer);
+      return client;
+    } catch (IOException | RuntimeException e) {
+      runner.close();
+      throw e;
+    }
+  }
+
+  /** Queues a chunk whose capture ended now. */
+  public void addChunk(CaptureChunk chunk, boolean endOfFeed) {
+    addChunk(chunk, endOfFeed, 0);
+  }
+
+  /**
+   * Queues a chunk whose capture ended {@code ageUs} ago.
+   *
+   * @throws UncheckedIOException if the spool has failed or every replica refuses the token
+   */
+  public void addChunk(CaptureChunk chunk, boolean endOfFeed, long ageUs) {
+    long capturedAtUs = ServerClock.getNowUs() - ageUs;
+    runner.submitEvent(nowUs -> publisher.addChunk(nowUs, chunk, endOfFeed, capturedAtUs));
+    checkFailure();
+  }
+
+  /** See {@link Publisher#setSegmentToken}. */
+  public void setSegmentToken(long token) {
+    runner.submitEvent(nowUs -> publisher.setSegmentToken(token));
+  }
+
+  /** See {@link Publisher#setOnBackup}. */
+  public void setOnBackup(boolean onBackup) {
+    runner.submitEvent(nowUs -> publisher.setOnBackup(onBackup));
+  }
+
+  /** Returns whether the spool became empty within {@code timeout}. */
+  public boolean awaitDrained(Duration timeout) {
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    runner.submitEvent(
+        nowUs -> {
+          drainWaiters.add(drained);
+          notifyIfDrained();
+        });
+    boolean empty =
+        drained
+            .applyToEither(
+                runner.getTermination().handle((unused, failure) -> false), Function.identity())
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    checkFailure();
+    return empty;
+  }
+
+  /** Returns the number of segments that this run has discarded or cut short, by reason. */
+  public Map<String, Integer> getDiscardCounts() {
+    return new TreeMap<>(discardCountsByReason);
+  }
+
+  /** Drops all messages to and from these replicas, as a network fault would. */
+  public void setUnreachableReplicas(Set<Integer> replicaIds) {
+    unreachableReplicas = replicaIds;
+  }
+
+  private void onMessage(long nowUs, int replicaId, byte[] message) {
+    if (!unreachableReplicas.contains(replicaId)) {
+      publisher.onMessage(nowUs, replicaId, message);
+    }
+  }
+
+  private void notifyIfDrained() {
+    if (publisher.getSpooledSegmentCount() == 0) {
+      drainWaiters.forEach(waiter -> waiter.complete(true));
+      drainWaiters.clear();
+    }
+  }
+
+  private void checkFailure() {
+    if (runner.getTermination().isCompletedExceptionally()) {
+      NodeRunner.awaitResult(runner.getTermination());
+    }
+    if (replicas.stream()
+        .allMatch(replica -> String.valueOf(replica.getLastError()).endsWith("invalid token"))) {
+      throw new UncheckedIOException(
+          new IOException("the origin refused publisher.token; use the venue's key directory"));
+    }
+  }
+
+  /** Stops sending. Unacknowledged segments stay in the spool. */
+  @Override
+  public void close() {
+    runner.close();
+  }
+
+  private final class Host implements PublisherHost {
+    @Override
+    public void sendToOrigin(int replicaId, byte[] message) {
+      if (!unreachableReplicas.contains(replicaId)) {
+        replicas.get(replicaId).sendMessage(message);
+      }
+    }
+
+    @Override
+    public void requestDiskSync() {
+      runner.requestSync(0, publisher::onDiskSynced);
+    }
+
+    @Override
+    public void onAcknowledged(Manifest manifest) {
+      loggedDiscardReason = "";
+      acknowledgementListener.accept(manifest);
+      notifyIfDrained();
+    }
+
+    @Override
+    public void onRefused(String reason, boolean discarded) {
+      if (!discarded || !reason.equals(loggedDiscardReason)) {
+        logger
+            .atWarn()
+            .addKeyValue("stream", stream)
+            .addKeyValue("reason", reason)
+            .log(discarded ? "segment discarded" : "segment refused");
+      }
+      if (discarded) {
+        loggedDiscardReason = reason;
+        discardCountsByReason.merge(reason, 1, Integer::sum);
+      }
+      notifyIfDrained();
+    }
+  }
+}
