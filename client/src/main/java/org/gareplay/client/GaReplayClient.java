@@ -39,7 +39,8 @@ public interface GaReplayClient extends AutoCloseable {
 
   /**
    * Requests all segments of a clip, which need not be in the catalogue yet. The request lasts
-   * until it is delivered, cancelled or {@linkplain PhoneListener#onClipFailed failed}.
+   * until it is delivered, cancelled or {@linkplain PhoneListener#onClipFailed failed}. Each angle
+   * of a moment has its own name; see {@code ClipEntry.listAngles}.
    *
    * @throws IllegalStateException while 64 MiB of requested segments await the listeners
    */

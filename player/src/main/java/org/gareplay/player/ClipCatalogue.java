@@ -87,7 +87,7 @@ final class ClipCatalogue {
     entriesByName.put(entry.name(), entry);
     entriesByRank.computeIfAbsent(entry.rank(), rank -> new TreeSet<>(NEWEST_FIRST)).add(entry);
     if (!entry.withdrawn()) {
-      thumbnails.retainLiveKeyFrame(entry);
+      entry.listAngles().forEach(thumbnails::retainLiveKeyFrame);
     }
     version++;
     notifyAll();
@@ -120,6 +120,7 @@ final class ClipCatalogue {
 
   /**
    * Returns up to {@code limit} clips of {@code ranks} below {@code beforeOrdinal}, newest first.
+   * Of a moment, that is its first playable angle.
    */
   synchronized List<ClipEntry> listClips(
       List<ClipEntry.Rank> ranks, long beforeOrdinal, long limit) {
@@ -127,16 +128,31 @@ final class ClipCatalogue {
         .flatMap(
             rank ->
                 entriesByRank.getOrDefault(rank, Collections.emptySet()).stream()
-                    .filter(entry -> entry.ordinal() < beforeOrdinal && isPlayable(entry))
+                    .filter(entry -> entry.ordinal() < beforeOrdinal)
+                    .flatMap(entry -> listPlayableAngles(entry).stream().limit(1))
                     .limit(limit))
         .sorted(NEWEST_FIRST)
         .limit(limit)
         .collect(Collectors.toList());
   }
 
+  synchronized List<ClipEntry> listPlayableAngles(ClipEntry clip) {
+    return clip.listAngles().stream().filter(this::isPlayable).collect(Collectors.toList());
+  }
+
+  /** Returns the camera of {@code clip}, or null if it is not in the directory. */
+  synchronized Directory.@Nullable Entry findCamera(ClipEntry clip) {
+    return directory.findStream(clip.streamId());
+  }
+
   synchronized @Nullable ClipEntry findClip(String name) {
-    ClipEntry entry = entriesByName.get(name);
+    ClipEntry entry = findEntry(name);
     return entry != null && isPlayable(entry) ? entry : null;
+  }
+
+  private @Nullable ClipEntry findEntry(String name) {
+    ClipEntry entry = entriesByName.get(ClipEntry.getEntryName(name));
+    return entry == null ? null : entry.findAngle(name);
   }
 
   synchronized byte @Nullable [] findThumbnail(String name) {
@@ -145,8 +161,8 @@ final class ClipCatalogue {
   }
 
   synchronized Availability getClipAvailability(String name) {
-    ClipEntry entry = entriesByName.get(name);
-    if (entry == null || unconfirmedNames.contains(name)) {
+    ClipEntry entry = findEntry(name);
+    if (entry == null || unconfirmedNames.contains(ClipEntry.getEntryName(name))) {
       return Availability.UNKNOWN;
     }
     if (entry.withdrawn()) {

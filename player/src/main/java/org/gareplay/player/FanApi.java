@@ -21,6 +21,7 @@ import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Moment;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON API of the fan page. */
@@ -111,11 +112,33 @@ final class FanApi {
   }
 
   private static JsonNode describeClip(ClipEntry clip, ClipCatalogue catalogue) {
+    ObjectNode row =
+        describeVideo(clip, catalogue)
+            .put("sequence", clip.ordinal())
+            .put("title", clip.title())
+            .put("rank", formatConstant(clip.rank()));
+    Moment moment = clip.moment();
+    if (moment != null) {
+      ArrayNode angles =
+          row.putObject("moment")
+              .put("name", ClipEntry.getEntryName(clip.name()))
+              .put("instant_ms", moment.instantMs())
+              .putArray("angles");
+      for (ClipEntry angle : catalogue.listPlayableAngles(clip)) {
+        Directory.Entry camera = catalogue.findCamera(angle);
+        angles.add(
+            describeVideo(angle, catalogue)
+                .put("title", camera == null ? null : camera.title())
+                .put("stream", camera == null ? null : camera.name())
+                .put("start_ms", angle.getMomentStartMs()));
+      }
+    }
+    return row;
+  }
+
+  private static ObjectNode describeVideo(ClipEntry clip, ClipCatalogue catalogue) {
     return Exchange.createObject()
-        .put("sequence", clip.ordinal())
         .put("name", clip.name())
-        .put("title", clip.title())
-        .put("rank", formatConstant(clip.rank()))
         .put("in_ms", ClipDownloads.convertToPlaylistMs(clip, clip.inMs()))
         .put("duration_ms", clip.outMs() - clip.inMs())
         .put("has_thumbnail", catalogue.findThumbnail(clip.name()) != null);

@@ -179,12 +179,14 @@ final class FanSession implements PhoneListener {
   @Override
   public synchronized void onCatalogueChanged(ClipEntry clip) {
     catalogue.applyEntry(clip);
-    Segment start =
-        clip.inMs() > 0 && clip.equals(catalogue.findClip(clip.name()))
-            ? live.findInPoint(clip)
-            : null;
-    if (start != null) {
-      catalogue.addClipThumbnail(clip, start);
+    for (ClipEntry angle : clip.listAngles()) {
+      Segment start =
+          angle.inMs() > 0 && angle.equals(catalogue.findClip(angle.name()))
+              ? live.findInPoint(angle)
+              : null;
+      if (start != null) {
+        catalogue.addClipThumbnail(angle, start);
+      }
     }
     downloads.closeUnusedClips();
   }

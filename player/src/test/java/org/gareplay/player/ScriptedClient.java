@@ -18,6 +18,7 @@ import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Moment;
 import org.gareplay.protocol.record.SegmentId;
 
 /** A client whose outcomes the test chooses, and which records the commands that it receives. */
@@ -151,6 +152,35 @@ final class ScriptedClient implements GaReplayClient {
             outMs,
             ClipEntry.Rank.OFFICIAL,
             1));
+  }
+
+  /** Lists a moment of 4 s in 2 s segments, whose goal camera begins at {@code goalStartMs}. */
+  ClipEntry publishMoment(int sequence, String name, int goalStartMs, boolean withdrawn) {
+    List<ClipEntry.Run> runs = List.of(new ClipEntry.Run(0, 2));
+    StreamFormat format = StreamFormat.BASIC;
+    Moment moment =
+        new Moment(
+            3000,
+            List.of(
+                new Moment.Angle(MAIN_STREAM_ID, format, runs, 4000, 0, 4000, 0),
+                new Moment.Angle(
+                    GOAL_STREAM_ID, format, runs, 4000, 0, 4000 - goalStartMs, goalStartMs)));
+    return publishClip(
+        new ClipEntry(
+            MATCH_ID,
+            sequence,
+            name,
+            name,
+            withdrawn,
+            4000,
+            format,
+            MAIN_STREAM_ID,
+            runs,
+            0,
+            4000,
+            ClipEntry.Rank.OFFICIAL,
+            ordinals.computeIfAbsent(name, key -> sequence),
+            moment));
   }
 
   private ClipEntry publishClip(ClipEntry clip) {

@@ -281,8 +281,11 @@ public final class ListenerQueue implements RenditionListener {
     // The entry follows a pending confirmation change, which lets it replace a forged sequence.
     stateChanges.remove(clip.name());
     updateState(clip.name(), listener -> listener.onCatalogueChanged(clip));
-    if (clip.withdrawn() && !failedClips.contains(clip.name()) && removeClipEvents(clip.name())) {
-      onClipFailed(clip.name(), RequestFailure.CLIP_WITHDRAWN);
+    for (ClipEntry angle : clip.listAngles()) {
+      String name = angle.name();
+      if (clip.withdrawn() && !failedClips.contains(name) && removeClipEvents(name)) {
+        onClipFailed(name, RequestFailure.CLIP_WITHDRAWN);
+      }
     }
   }
 

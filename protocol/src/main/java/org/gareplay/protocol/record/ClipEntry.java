@@ -1,11 +1,13 @@
 package org.gareplay.protocol.record;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change to the clip catalogue: a replay as a list of saved segments, or its withdrawal. For
@@ -18,6 +20,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param inMs where playback starts, from the start of the first segment
  * @param outMs where playback ends, from the start of the first segment
  * @param ordinal the clip's position in the order of creation, which later entries keep
+ * @param moment the angles of a moment, of which the other fields describe one; otherwise null
  */
 public record ClipEntry(
     long matchId,
@@ -32,7 +35,8 @@ public record ClipEntry(
     int inMs,
     int outMs,
     Rank rank,
-    int ordinal)
+    int ordinal,
+    @Nullable Moment moment)
     implements RecordBody {
   public static final int MAX_DURATION_MS = 64_000;
 
@@ -41,6 +45,10 @@ public record ClipEntry(
 
   public static final int MAX_TITLE_BYTES = 200;
   static final int TYPE_CODE = 4;
+  private static final int MOMENT_TAG = 1;
+
+  /** The origin allows it in no name, and URLs need not encode it. */
+  private static final String ANGLE_SEPARATOR = "~";
 
   /** Phones keep up with this many of the newest entries, and look up older clips by name. */
   public static final int SYNCHRONISED_COUNT = 64;
@@ -82,6 +90,38 @@ public record ClipEntry(
     public static void writeRun(WireWriter writer, Run run) {
       writer.writeInt32(run.firstNumber).writeInt16(run.count);
     }
+  }
+
+  /** Describes a clip of one camera or file. */
+  public ClipEntry(
+      long matchId,
+      int sequence,
+      String name,
+      String title,
+      boolean withdrawn,
+      int durationMs,
+      StreamFormat format,
+      int streamId,
+      List<Run> runs,
+      int inMs,
+      int outMs,
+      Rank rank,
+      int ordinal) {
+    this(
+        matchId,
+        sequence,
+        name,
+        title,
+        withdrawn,
+        durationMs,
+        format,
+        streamId,
+        runs,
+        inMs,
+        outMs,
+        rank,
+        ordinal,
+        null);
   }
 
   /** Describes an official clip that plays whole. */
@@ -160,12 +200,71 @@ public record ClipEntry(
         "index is " + index + ", but the clip has " + getSegmentCount() + " segments");
   }
 
+  /** Returns the name of the catalogue entry that holds the clip or angle {@code name}. */
+  public static String getEntryName(String name) {
+    int separatorIndex = name.indexOf(ANGLE_SEPARATOR);
+    return separatorIndex < 0 ? name : name.substring(0, separatorIndex);
+  }
+
+  /**
+   * Returns each angle of a moment as a clip, in the order of {@link Moment#angles}; for any other
+   * clip, only itself. The first has the entry's name, and the others {@code NAME~INDEX}.
+   */
+  public List<ClipEntry> listAngles() {
+    if (moment == null) {
+      return Collections.singletonList(this);
+    }
+    List<ClipEntry> clips = new ArrayList<>();
+    for (Moment.Angle angle : moment.angles()) {
+      clips.add(
+          new ClipEntry(
+              matchId,
+              sequence,
+              getEntryName(name) + (clips.isEmpty() ? "" : ANGLE_SEPARATOR + clips.size()),
+              title,
+              withdrawn,
+              angle.durationMs(),
+              angle.format(),
+              angle.streamId(),
+              angle.runs(),
+              angle.inMs(),
+              angle.outMs(),
+              rank,
+              ordinal,
+              moment));
+    }
+    return clips;
+  }
+
+  /** Returns the element of {@link #listAngles} that has {@code angleName}, or null. */
+  public @Nullable ClipEntry findAngle(String angleName) {
+    return name.equals(angleName)
+        ? this
+        : listAngles().stream().filter(clip -> clip.name.equals(angleName)).findAny().orElse(null);
+  }
+
+  /** Returns the position of the in point on the moment's timeline, or 0 without a moment. */
+  public int getMomentStartMs() {
+    return moment == null
+        ? 0
+        : moment.angles().stream()
+            .filter(angle -> angle.streamId() == streamId)
+            .mapToInt(Moment.Angle::startMs)
+            .findAny()
+            .orElse(0);
+  }
+
   public ClipEntry withMatchId(long newMatchId) {
-    return copyEntry(newMatchId, inMs, outMs, rank, ordinal);
+    return copyEntry(newMatchId, inMs, outMs, rank, ordinal, moment);
   }
 
   private ClipEntry copyEntry(
-      long newMatchId, int newInMs, int newOutMs, Rank newRank, int newOrdinal) {
+      long newMatchId,
+      int newInMs,
+      int newOutMs,
+      Rank newRank,
+      int newOrdinal,
+      @Nullable Moment newMoment) {
     return new ClipEntry(
         newMatchId,
         sequence,
@@ -179,28 +278,34 @@ public record ClipEntry(
         newInMs,
         newOutMs,
         newRank,
-        newOrdinal);
+        newOrdinal,
+        newMoment);
   }
 
   static ClipEntry readFrom(WireReader reader, long matchId) {
+    int sequence = reader.readInt32("clip sequence", 1, 1 << 24);
+    String name = reader.readString();
+    String title = reader.readString();
+    boolean withdrawn = reader.readBoolean();
+    int durationMs = reader.readInt32();
+    StreamFormat format = StreamFormats.readFormat(reader);
+    int streamId = reader.readInt32();
+    List<Run> runs = readRuns(reader, format);
     ClipEntry entry =
         new ClipEntry(
-            matchId,
-            reader.readInt32("clip sequence", 1, 1 << 24),
-            reader.readString(),
-            reader.readString(),
-            reader.readBoolean(),
-            reader.readInt32(),
-            StreamFormats.readFormat(reader),
-            reader.readInt32(),
-            reader.readList(MAX_RUN_COUNT, Run::readFrom));
-    WireReader.checkRange(
-        "clip segment count",
-        entry.getSegmentCount(),
-        1,
-        getMaxSegmentCount(entry.format.segmentMs()));
+            matchId, sequence, name, title, withdrawn, durationMs, format, streamId, runs);
     // The stored entries of release 81c4eb3 end here.
     return reader.getRemaining() == 0 ? entry : entry.readPresentation(reader);
+  }
+
+  static List<Run> readRuns(WireReader reader, StreamFormat format) {
+    List<Run> runs = reader.readList(MAX_RUN_COUNT, Run::readFrom);
+    WireReader.checkRange(
+        "clip segment count",
+        runs.stream().mapToInt(Run::count).sum(),
+        1,
+        getMaxSegmentCount(format.segmentMs()));
+    return runs;
   }
 
   private ClipEntry readPresentation(WireReader reader) {
@@ -211,7 +316,10 @@ public record ClipEntry(
         newInMs,
         newOutMs,
         Rank.readFrom(reader),
-        reader.readInt32("clip ordinal", 0, 1 << 24));
+        reader.readInt32("clip ordinal", 0, 1 << 24),
+        reader.getRemaining() > 0 && reader.readUint8() == MOMENT_TAG
+            ? Moment.readFrom(reader)
+            : null);
   }
 
   @Override
@@ -225,5 +333,8 @@ public record ClipEntry(
     writer.writeBoolean(withdrawn).writeInt32(durationMs);
     StreamFormats.writeFormat(writer, format).writeInt32(streamId).writeList(runs, Run::writeRun);
     rank.writeTo(writer.writeInt32(inMs).writeInt32(outMs)).writeInt32(ordinal);
+    if (moment != null) {
+      moment.writeTo(writer.writeInt8(MOMENT_TAG));
+    }
   }
 }

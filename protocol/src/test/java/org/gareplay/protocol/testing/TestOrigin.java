@@ -27,6 +27,7 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Moment;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
@@ -390,6 +391,41 @@ public final class TestOrigin {
 
   public SignedRecord publishWithdrawal(String name, List<TestSegment> clipSegments) {
     return publishClipEntry(name, clipSegments, true);
+  }
+
+  /** Publishes or withdraws a moment whose angles have consecutive segments each. */
+  public SignedRecord publishMoment(
+      String name, List<List<TestSegment>> angleSegments, boolean withdrawn) {
+    List<Moment.Angle> angles = new ArrayList<>();
+    for (List<TestSegment> video : angleSegments) {
+      SegmentId first = video.get(0).getManifest().segment();
+      int durationMs = format.segmentMs() * video.size();
+      List<ClipEntry.Run> runs = List.of(new ClipEntry.Run(first.number(), video.size()));
+      angles.add(
+          new Moment.Angle(
+              first.streamId(), format, runs, durationMs, 0, durationMs, 100 * angles.size()));
+    }
+    Moment.Angle main = angles.get(0);
+    int sequence = clipEntries.size() + 1;
+    SignedRecord record =
+        publishRecord(
+            new ClipEntry(
+                matchId,
+                sequence,
+                name,
+                name,
+                withdrawn,
+                main.durationMs(),
+                format,
+                main.streamId(),
+                main.runs(),
+                0,
+                main.durationMs(),
+                ClipEntry.Rank.OFFICIAL,
+                sequence,
+                new Moment(500, angles)));
+    clipEntries.add(record);
+    return record;
   }
 
   private SignedRecord publishClipEntry(

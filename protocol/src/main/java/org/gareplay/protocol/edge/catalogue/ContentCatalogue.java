@@ -131,6 +131,18 @@ public final class ContentCatalogue {
     return timelines;
   }
 
+  private void indexClipVideo(ClipEntry clip) {
+    lastClipNumbersByStreamId.merge(
+        clip.streamId(), clip.getSegment(clip.getSegmentCount() - 1).number(), Math::max);
+    Set<String> publishedNames =
+        publishedNamesByStreamId.computeIfAbsent(clip.streamId(), id -> new HashSet<>());
+    if (clip.withdrawn()) {
+      publishedNames.remove(clip.name());
+    } else {
+      publishedNames.add(clip.name());
+    }
+  }
+
   /** Returns false for a stopped live stream, and for other video whose clips are all withdrawn. */
   public boolean isDistributable(int streamId) {
     Set<String> publishedNames = publishedNamesByStreamId.get(streamId);
@@ -285,15 +297,7 @@ public final class ContentCatalogue {
     if (body instanceof ClipEntry clip) {
       clipsBySequence.put(clip.sequence(), record);
       clipsByName.put(RecordKey.forClipName(clip.name()), record);
-      lastClipNumbersByStreamId.merge(
-          clip.streamId(), clip.getSegment(clip.getSegmentCount() - 1).number(), Math::max);
-      Set<String> publishedNames =
-          publishedNamesByStreamId.computeIfAbsent(clip.streamId(), id -> new HashSet<>());
-      if (clip.withdrawn()) {
-        publishedNames.remove(clip.name());
-      } else {
-        publishedNames.add(clip.name());
-      }
+      clip.listAngles().forEach(this::indexClipVideo);
       return true;
     }
     return body instanceof KeyRotation

@@ -419,7 +419,7 @@ public final class RecordStore {
       }
     }
     if (changed) {
-      removeWithdrawnUpload(clip);
+      clip.listAngles().forEach(this::removeWithdrawnUpload);
       listener.onCatalogueChanged(clip);
     }
   }

@@ -20,6 +20,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.Times;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks the application's requests for clips and missed segments, and delivers them verified. */
 public final class ReplayPlayout {
@@ -155,9 +156,7 @@ public final class ReplayPlayout {
     fetchedSegments.clear();
     fetchLists.clear();
     long listedCount =
-        clipRequests.keySet().stream()
-            .filter(name -> records.getCatalogue().findClip(name) != null)
-            .count();
+        clipRequests.keySet().stream().filter(name -> findClip(name) != null).count();
     int clipWindowMs = recovering ? FETCH_WINDOW_MS / 2 : FETCH_WINDOW_MS;
     clipRequests
         .entrySet()
@@ -203,11 +202,16 @@ public final class ReplayPlayout {
     return merged;
   }
 
+  private @Nullable ClipEntry findClip(String name) {
+    ClipEntry entry = records.getCatalogue().findClip(ClipEntry.getEntryName(name));
+    return entry == null ? null : entry.findAngle(name);
+  }
+
   /** Delivers what is ready, declares what is missing, and returns whether the request is over. */
   private boolean serveClip(String name, ClipRequest request) {
-    ClipEntry clip = records.getCatalogue().findClip(name);
+    ClipEntry clip = findClip(name);
     if (clip == null) {
-      records.lookUpClip(name);
+      records.lookUpClip(ClipEntry.getEntryName(name));
       return false;
     }
     if (clip.withdrawn()) {
