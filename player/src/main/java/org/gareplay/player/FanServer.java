@@ -54,6 +54,7 @@ public final class FanServer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fan-timer", true));
   private final OriginProxy proxy;
   private final LocalServer server;
+  private volatile Branding branding = Branding.DEFAULT;
 
   private FanServer(GaReplayClient client, Options options, TowerNetwork network)
       throws IOException {
@@ -70,7 +71,7 @@ public final class FanServer implements AutoCloseable {
     FanApi.addRoutes(router, client, session, catalogue, downloads);
     new MediaRoutes(session.getLivePlaylist(), catalogue, downloads).addRoutes(router);
     proxy.addRoutes(router);
-    PageRoutes.addRoutes(router);
+    PageRoutes.addRoutes(router, () -> branding);
     try {
       server = new LocalServer(options.host(), options.port(), router);
     } catch (IOException e) {
@@ -103,6 +104,11 @@ public final class FanServer implements AutoCloseable {
   /** Reports the limits that the fan sets on the page, so that an app can start with them. */
   public void setLimitsListener(Consumer<DutyLimits> listener) {
     session.setLimitsListener(listener);
+  }
+
+  /** Applies to the pages that load from now on. */
+  public void setBranding(Branding newBranding) {
+    branding = newBranding;
   }
 
   public int getPort() {

@@ -1,3 +1,5 @@
+import { translate } from './translate.js';
+
 const TOAST_DURATION_MS = 4000;
 let toastTimer;
 
@@ -51,7 +53,7 @@ export function showNotice(message, subject = message, onDismiss = () => {}) {
 
 /** Returns the message of an error response, with the wait that its Retry-After header gives. */
 export function describeError(body, retryAfterS) {
-  return retryAfterS && body?.error ? `${body.error}. Try again in ${retryAfterS} s.` : body?.error;
+  return retryAfterS && body?.error ? translate('{reason}. Try again in {seconds} s.', { reason: body.error, seconds: retryAfterS }) : body?.error;
 }
 
 /** Returns whether a change that got this error response may still have taken effect. */

@@ -5,6 +5,7 @@ import { ReplaySource } from './replay-source.js';
 import { ReplayList } from './replays.js';
 import { initialiseSettings, restoreLimits } from './settings.js';
 import { initialiseSharing, renderFeedState } from './share.js';
+import { translate } from './translate.js';
 
 const POLL_INTERVAL_MS = 500;
 const OVERLAY_INTERVAL_MS = 100;
@@ -12,19 +13,19 @@ const STALL_NOTICE_MS = 1000;
 const LOADING_NOTICE_MS = 300;
 const SLOW_MOTION_RATE = 0.25;
 const QUALITY_LABELS = {
-  reduced: 'Lower quality',
-  key_only: 'Weak signal: stills only',
-  skipped: 'No signal: video skipped',
+  reduced: translate('Lower quality'),
+  key_only: translate('Weak signal: stills only'),
+  skipped: translate('No signal: video skipped'),
 };
 const FAILURE_NOTICES = {
-  TICKET_REJECTED: 'Your ticket is not valid for this match. It may belong to another match or venue.',
-  TICKET_REVOKED: 'The venue has revoked your ticket. Please contact the ticket office.',
-  UNSUPPORTED_VERSION: 'This app does not match the venue’s version. Please update it.',
-  WRONG_ORIGIN_KEY: 'This video is not signed with the venue’s key.',
+  TICKET_REJECTED: translate('Your ticket is not valid for this match. It may belong to another match or venue.'),
+  TICKET_REVOKED: translate('The venue has revoked your ticket. Please contact the ticket office.'),
+  UNSUPPORTED_VERSION: translate('This app does not match the venue’s version. Please update it.'),
+  WRONG_ORIGIN_KEY: translate('This video is not signed with the venue’s key.'),
 };
 
 const video = getElement('video');
-const player = new Player(video, () => checkReplay('This replay is not available right now.'));
+const player = new Player(video, () => checkReplay(translate('This replay is not available right now.')));
 const replayList = new ReplayList((clip) => showReplay(ReplaySource.fromClip(clip)));
 let state = null;
 let connected = false;
@@ -77,19 +78,19 @@ async function checkReplay(defaultReason) {
 function getLiveNotice() {
   const camera = findSubscribed(state);
   if (state?.failure) return FAILURE_NOTICES[state.failure];
-  if (camera?.stopped) return 'The venue has stopped this camera.';
+  if (camera?.stopped) return translate('The venue has stopped this camera.');
   if (player.hasPicture() && player.getStalledMs() < STALL_NOTICE_MS) return '';
-  if (!connected) return 'Connecting…';
-  if (state.unplayable) return 'This stream is not playable video.';
-  if (listCameras(state).length === 0) return state.streams.length === 0 ? 'No camera is live yet.' : 'No camera is live.';
-  return camera ? `Waiting for ${camera.title}…` : 'Choose a camera.';
+  if (!connected) return translate('Connecting…');
+  if (state.unplayable) return translate('This stream is not playable video.');
+  if (listCameras(state).length === 0) return state.streams.length === 0 ? translate('No camera is live yet.') : translate('No camera is live.');
+  return camera ? translate('Waiting for {title}…', camera) : translate('Choose a camera.');
 }
 
 function renderOverlay() {
-  const replayNotice = player.hasPicture() && player.getWaitingMs() < LOADING_NOTICE_MS ? '' : (FAILURE_NOTICES[state?.failure] ?? 'Loading the replay…');
+  const replayNotice = player.hasPicture() && player.getWaitingMs() < LOADING_NOTICE_MS ? '' : (FAILURE_NOTICES[state?.failure] ?? translate('Loading the replay…'));
   const notice = player.live ? getLiveNotice() : replayNotice;
   setText('notice', notice);
-  setText('mode', player.live ? 'Live' : 'Replay');
+  setText('mode', player.live ? translate('Live') : translate('Replay'));
   getElement('mode').hidden = player.live && notice !== '';
   getElement('mode').classList.toggle('replaying', !player.live);
   setText('quality', player.live && !notice ? (QUALITY_LABELS[state.outcome] ?? '') : '');
@@ -128,9 +129,9 @@ async function refreshState() {
   const watched = findSubscribed(previous);
   if (switched && player.live && watched?.name === chosenStream && state.stream !== chosenStream) {
     const stopped = state.streams.some((camera) => camera.name === chosenStream && camera.stopped);
-    showToast(stopped ? `The venue has stopped “${watched.title}”.` : `“${watched.title}” has ended.`);
+    showToast(stopped ? translate('The venue has stopped “{title}”.', watched) : translate('“{title}” has ended.', watched));
   }
-  setText('role', state.failure ? 'No access' : state.head ? 'Relaying for your block' : 'Phone-to-phone');
+  setText('role', state.failure ? translate('No access') : state.head ? translate('Relaying for your block') : translate('Phone-to-phone'));
   getElement('open-share').disabled = !state.sharing_available || state.failure !== null;
   renderCameras(state, selectCamera);
   renderFeedState(state.streams);

@@ -1,4 +1,5 @@
 import { callApi, enqueueCut, showToast, waitMs } from './common.js';
+import { translate } from './translate.js';
 
 const LAST_SECONDS = 10;
 /** The origin's entry for a cut reaches the phone by radio, normally within a second. */
@@ -7,8 +8,8 @@ const ENTRY_TIMEOUT_MS = 5000;
 const SAVE_TIMEOUT_MS = 3000;
 const ENTRY_POLL_MS = 100;
 const END_REASONS = {
-  withdrawn: 'The venue withdrew this replay.',
-  camera_stopped: 'The venue has stopped this replay’s camera.',
+  withdrawn: translate('The venue withdrew this replay.'),
+  camera_stopped: translate('The venue has stopped this replay’s camera.'),
 };
 
 const getClipPath = (name) => `/clips/${encodeURIComponent(name)}`;
@@ -38,7 +39,7 @@ export class ReplaySource {
   /** Ends with the picture on screen, behindMs before the newest video. If canSave, lists it for everyone. */
   static fromLastSeconds(stream, behindMs, canSave) {
     const source = new ReplaySource();
-    source.title = `Last ${LAST_SECONDS} seconds`;
+    source.title = translate('Last 10 seconds');
     source.description = source.#openLastSeconds(stream, behindMs, canSave);
     return source;
   }
@@ -64,7 +65,7 @@ export class ReplaySource {
     const saving = canSave ? this.#saveCut(stream, copy.last_segment) : null;
     const cut = copy.complete ? null : await this.#awaitEntry(await Promise.race([saving, waitMs(SAVE_TIMEOUT_MS)]), copy.last_segment);
     if (cut) this.#downloadPath = cut.path;
-    else if (!copy.complete) this.title = `Last ${Math.max(1, Math.round(copy.duration_ms / 1000))} s on this phone`;
+    else if (!copy.complete) this.title = translate('Last {seconds} s on this phone', { seconds: Math.max(1, Math.round(copy.duration_ms / 1000)) });
     return cut ?? { path: copy.path, in_ms: 0, out_ms: copy.duration_ms };
   }
 
@@ -73,10 +74,11 @@ export class ReplaySource {
     try {
       const { name } = await enqueueCut(() => callApi('POST', 'origin/clips', { stream, last_seconds: LAST_SECONDS, last }));
       this.#paths.push(getClipPath(name));
-      showToast('Saved to Replays');
+      showToast(translate('Saved to Replays'));
       return getClipPath(name);
     } catch (error) {
-      showToast(`${error.refused ? 'Not saved to Replays' : 'Saving to Replays was not confirmed'}: ${error.message}`);
+      const values = { reason: error.message };
+      showToast(error.refused ? translate('Not saved to Replays: {reason}', values) : translate('Saving to Replays was not confirmed: {reason}', values));
       return null;
     }
   }

@@ -1,6 +1,7 @@
 import { callApi, createFromTemplate, enqueueOriginRead, getElement } from './common.js';
+import { translate } from './translate.js';
 
-const HEADINGS_BY_RANK = { pinned: 'Pinned', official: 'Official', fan: 'From fans' };
+const HEADINGS_BY_RANK = { pinned: translate('Pinned'), official: translate('Official'), fan: translate('From fans') };
 /** Holds every pinned replay, and leaves the next group within a short scroll. */
 const FIRST_ROW_COUNT = 8;
 const MORE_ROW_COUNT = 20;

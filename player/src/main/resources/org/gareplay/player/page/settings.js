@@ -1,4 +1,5 @@
 import { callApi, getElement, showNotice, showToast } from './common.js';
+import { translate } from './translate.js';
 
 const LIMITS_KEY = 'gareplay.limits.v1';
 const THUMBNAILS_KEY = 'gareplay.all-thumbnails.v1';
@@ -45,13 +46,13 @@ async function saveLimits() {
     await sendLimits(sent);
     confirmedLimits = sent;
     const rule = findBrokenRule();
-    if (!edited && sent === limits) showStatus(rule ? `Not saved: ${rule}` : 'Saved');
+    if (!edited && sent === limits) showStatus(rule ? translate('Not saved: {rule}', { rule }) : translate('Saved'));
   } catch (error) {
     if (sent !== limits) return; // A later save includes these values.
     limits = confirmedLimits;
     headDuty.checked = limits.head_duty_allowed;
-    showStatus(`Not applied: ${error.message}`);
-    if (!dialog.open) showNotice(`Your settings were not applied: ${error.message}`);
+    showStatus(translate('Not applied: {reason}', { reason: error.message }));
+    if (!dialog.open) showNotice(translate('Your settings were not applied: {reason}', { reason: error.message }));
     storeLimits(limits);
   }
 }
@@ -68,7 +69,7 @@ async function openSettings() {
 
 function reportInvalidField() {
   const rule = findBrokenRule();
-  if (rule) showNotice(`Not saved: ${rule}`);
+  if (rule) showNotice(translate('Not saved: {rule}', { rule }));
 }
 
 /** Applies the fan's saved limits, which a restarted phone process has lost. */
@@ -79,7 +80,7 @@ export async function restoreLimits() {
 
 export function initialiseSettings() {
   getElement('open-settings').onclick = () =>
-    openSettings().catch(() => showToast('Settings are not available until the phone answers.'));
+    openSettings().catch(() => showToast(translate('Settings are not available until the phone answers.')));
   dialog.onclose = reportInvalidField;
   headDuty.onchange = minBattery.onchange = maxData.onchange = saveLimits;
   minBattery.oninput = maxData.oninput = () => {
