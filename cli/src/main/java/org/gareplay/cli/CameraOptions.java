@@ -70,9 +70,9 @@ final class CameraOptions {
       names = "--audio-channels",
       paramLabel = "LEFT,RIGHT",
       description =
-          "Channels of that track, from 1; one number for mono, or mix to downmix surround sound"
-              + " (default: 1,2).")
-  private String audioChannels = "1,2";
+          "Channels of that track, from 1; one number for mono, or mix to downmix all"
+              + " (default: auto, which downmixes a declared 5.1 layout and otherwise takes 1,2).")
+  private String audioChannels = "auto";
 
   @Option(
       names = "--input-timeout-s",
@@ -171,7 +171,7 @@ final class CameraOptions {
       boolean file = new File(backup).isFile();
       inputs.add(
           new CameraInput(
-              backup, null, /* loop= */ file, false, null, AudioChannels.FIRST_PAIR, timeout));
+              backup, null, /* loop= */ file, false, null, AudioChannels.AUTOMATIC, timeout));
     }
     VideoFormat format = new VideoFormat(width, height, stream, maxFramesPerSecond);
     return addBackups(

@@ -1,16 +1,23 @@
 package org.gareplay.server.ingest;
 
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * How a track's channels become stereo. A contribution feed declares a surround layout for discrete
- * channels, which may carry talkback, so the layout is never a reason to mix them.
+ * How a track's channels become stereo. Surround sound has its speech in the centre channel and
+ * needs a downmix, whereas a contribution feed's discrete channels may carry talkback.
  */
 public final class AudioChannels {
-  public static final AudioChannels FIRST_PAIR = selectPair(1, 2);
+  /** Those of 3.0, 5.0, 5.1 and 6.1. Feeds also declare 4.0 and 7.1 for discrete pairs. */
+  private static final Set<Integer> SURROUND_CHANNEL_COUNTS = Set.of(3, 5, 6, 7);
+
+  /** Downmixes surround sound and selects the first pair otherwise, frame by frame. */
+  public static final AudioChannels AUTOMATIC = selectPair(1, 2, SURROUND_CHANNEL_COUNTS);
+
+  public static final AudioChannels FIRST_PAIR = selectPair(1, 2, Set.of());
 
   /** ffmpeg's downmix of the declared layout. */
   static final AudioChannels MIX = new AudioChannels("anull");
@@ -27,8 +34,11 @@ public final class AudioChannels {
     this.filters = filters;
   }
 
-  /** Parses {@code mix}, one channel number from 1, or two that a comma separates. */
+  /** Parses {@code auto}, {@code mix}, one channel number from 1, or two that a comma separates. */
   public static AudioChannels parseChannels(String text) {
+    if (text.equals("auto")) {
+      return AUTOMATIC;
+    }
     if (text.equals("mix")) {
       return MIX;
     }
@@ -37,25 +47,49 @@ public final class AudioChannels {
       int left = Integer.parseInt(numbers.group(1));
       int right = numbers.group(2) == null ? left : Integer.parseInt(numbers.group(2));
       if (Math.max(left, right) <= MAX_CHANNEL_NUMBER) {
-        return selectPair(left, right);
+        return selectPair(left, right, Set.of());
       }
     }
     throw new IllegalArgumentException(
-        "--audio-channels must be mix, or one or two numbers from 1 to %d, such as 3,4; got %s"
+        "--audio-channels must be auto, mix, or one or two numbers from 1 to %d, such as 3,4; got %s"
             .formatted(MAX_CHANNEL_NUMBER, text));
+  }
+
+  /**
+   * Returns the selection for one track. ffmpeg also assigns a surround layout to the discrete
+   * channels of SMPTE 302M, and to those of a track that declares none.
+   */
+  AudioChannels adaptToTrack(String codec, boolean layoutDeclared, int channelCount) {
+    boolean discrete = !layoutDeclared || codec.equals("s302m");
+    return equals(AUTOMATIC) && discrete && SURROUND_CHANNEL_COUNTS.contains(channelCount)
+        ? FIRST_PAIR
+        : this;
+  }
+
+  /** Like {@link #adaptToTrack}. In a file, compressed 4.0 and 7.1 are surround sound too. */
+  AudioChannels adaptToFileTrack(String codec, String layout, int channelCount) {
+    return equals(AUTOMATIC) && layout.matches("4\\.0|7\\.1.*") && !codec.matches("pcm_.*|s302m")
+        ? MIX
+        : adaptToTrack(codec, !layout.isEmpty(), channelCount);
   }
 
   String getFilters() {
     return filters;
   }
 
-  /** The first filter passes every layout but mono, which it converts to two channels. */
-  private static AudioChannels selectPair(int left, int right) {
+  /**
+   * The first filter converts mono and {@code mixedCounts}, and passes every other layout. ffmpeg
+   * converts to a named layout if there is one, and refuses stereo beside 2C, so the downmix is
+   * 2.1.
+   */
+  private static AudioChannels selectPair(int left, int right, Set<Integer> mixedCounts) {
     String channelCounts =
         IntStream.rangeClosed(2, MAX_CHANNEL_COUNT)
+            .filter(count -> !mixedCounts.contains(count))
             .mapToObj(count -> count + "C")
             .collect(Collectors.joining("|"));
     return new AudioChannels(
-        "aformat=cl=" + channelCounts + ",pan=stereo|c0=c" + (left - 1) + "|c1=c" + (right - 1));
+        "aformat=cl=%s%s,pan=stereo|c0=c%s|c1=c%s"
+            .formatted(mixedCounts.isEmpty() ? "" : "2.1|", channelCounts, left - 1, right - 1));
   }
 }

@@ -58,8 +58,7 @@ public record CameraInput(
   private static final int MAX_PASSPHRASE_BYTES = 79;
 
   public CameraInput(String location, @Nullable String ffmpegFormat, boolean loop) {
-    this(
-        location, ffmpegFormat, loop, false, null, AudioChannels.FIRST_PAIR, DEFAULT_STALL_TIMEOUT);
+    this(location, ffmpegFormat, loop, false, null, AudioChannels.AUTOMATIC, DEFAULT_STALL_TIMEOUT);
   }
 
   /** Returns how long ffmpeg awaits HTTP data. It is set before any fragment's length is known. */
@@ -88,6 +87,7 @@ public record CameraInput(
     File file = new File(location);
     Input input;
     boolean seekable = true;
+    AudioChannels channels = audioChannels;
     if (file.isFile()) {
       input = Input.ofFile(location, true, options, Path.of(location));
       if (ffmpegFormat == null
@@ -99,7 +99,8 @@ public record CameraInput(
       }
       VideoProbe probe = VideoProbe.probeInput(input);
       seekable = probe.seekable();
-      input = probe.adaptInput(input, audioChannels);
+      channels = probe.adaptChannels(channels, audioTrack == null ? 0 : audioTrack);
+      input = probe.adaptInput(input, channels);
     } else if ("lavfi".equals(ffmpegFormat)) {
       input = Input.ofStream(location, true, options, location);
     } else if (url != null) {
@@ -122,8 +123,8 @@ public record CameraInput(
     }
     input =
         audioTrack != null && audioTrack > 0
-            ? input.withAudioTrack(audioTrack, audioChannels)
-            : input.withAudio(audioTrack == null ? input.audioStream() : null, audioChannels);
+            ? input.withAudioTrack(audioTrack, channels)
+            : input.withAudio(audioTrack == null ? input.audioStream() : null, channels);
     return input
         .withVideo(null)
         .withDecoderOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());

@@ -74,7 +74,7 @@ record Input(
         FIRST_VIDEO,
         ANY_AUDIO,
         0,
-        AudioChannels.FIRST_PAIR,
+        AudioChannels.AUTOMATIC,
         live,
         null,
         false,

@@ -38,9 +38,8 @@ public final class Transcoder {
       Recording.SegmentSink sink)
       throws IOException {
     Duration maxDuration = Duration.ofMillis((long) maxSegmentCount * limits.stream().segmentMs());
-    AudioChannels channels = probe.surround() ? AudioChannels.MIX : AudioChannels.FIRST_PAIR;
     try (Pipeline pipeline =
-        new Pipeline(probe.adaptInput(input, channels), probe.fitFormat(limits))) {
+        new Pipeline(probe.adaptInput(input, AudioChannels.AUTOMATIC), probe.fitFormat(limits))) {
       pipeline
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param minDurationSeconds a lower bound that timestamp jumps do not affect; 0 if unknown
  * @param endSeconds the timestamp at which the picture ends; 0 if unknown
  * @param audioStream the argument of {@code -map} for the best decodable audio track, if any
- * @param surround whether that track is compressed 5.1, whose centre channel has the speech
+ * @param audioTracks ffprobe's description of each audio track
  * @param seekable whether ffmpeg finds the first key frame again, which it misses in MPEG-TS,
  *     MPEG-PS and raw video
  */
@@ -29,7 +29,7 @@ record VideoProbe(
     double minDurationSeconds,
     double endSeconds,
     @Nullable String audioStream,
-    boolean surround,
+    List<JsonNode> audioTracks,
     boolean seekable) {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -56,7 +56,7 @@ record VideoProbe(
       for (JsonNode stream : result.path("streams")) {
         if (stream.path("codec_type").asText().equals("video")
             && stream.at("/disposition/attached_pic").asInt() == 0) {
-          return describeVideo(stream, chooseAudio(result.path("streams")), format);
+          return describeVideo(stream, result.path("streams"), format);
         }
       }
     }
@@ -97,9 +97,23 @@ record VideoProbe(
   Input adaptInput(Input input, AudioChannels channels) throws IOException {
     // The other containers declare one aspect ratio.
     return input
-        .withAudio(audioStream, channels)
+        .withAudio(audioStream, adaptChannels(channels, 0))
         .withVideoEnd(Math.round(endSeconds * 1e6))
         .withDecoderOptions(seekable ? List.of() : AspectRatioOptions.getOptions());
+  }
+
+  /** Returns the selection for audio track {@code number}, from 1, or for the best one if 0. */
+  AudioChannels adaptChannels(AudioChannels channels, int number) {
+    for (int index = 0; index < audioTracks.size(); index++) {
+      JsonNode track = audioTracks.get(index);
+      if (number == 0 ? ("0:" + track.path("index")).equals(audioStream) : index == number - 1) {
+        return channels.adaptToFileTrack(
+            track.path("codec_name").asText(),
+            track.path("channel_layout").asText(),
+            track.path("channels").asInt());
+      }
+    }
+    return channels;
   }
 
   /** Returns {@code limits} with the size that fits this video. */
@@ -111,7 +125,8 @@ record VideoProbe(
     return transposed ? limits.fitSource(height, shownWidth) : limits.fitSource(shownWidth, height);
   }
 
-  private static VideoProbe describeVideo(JsonNode stream, JsonNode audio, String format) {
+  private static VideoProbe describeVideo(JsonNode stream, JsonNode streams, String format) {
+    JsonNode audio = chooseAudio(streams);
     double framesPerSecond = parseRatio(stream.path("r_frame_rate"), Double.POSITIVE_INFINITY);
     long frameCount = stream.path("nb_frames").asLong();
     return new VideoProbe(
@@ -124,8 +139,10 @@ record VideoProbe(
             frameCount == UNKNOWN_AVI_FRAME_COUNT ? 0 : frameCount / framesPerSecond),
         stream.path("start_time").asDouble() + stream.path("duration").asDouble(),
         audio.isMissingNode() ? null : "0:" + audio.path("index").asInt(),
-        audio.path("channel_layout").asText().startsWith("5.1")
-            && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()),
+        streams
+            .valueStream()
+            .filter(track -> track.path("codec_type").asText().equals("audio"))
+            .toList(),
         !format.matches("mpeg.*|h264|hevc"));
   }
 

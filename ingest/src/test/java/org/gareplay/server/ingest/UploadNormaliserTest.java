@@ -104,13 +104,13 @@ class UploadNormaliserTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"aac,#", "pcm_s16le,."})
-  void mixesTheCentreChannelOnlyOfCompressedSurround(String codec, String expectedSound)
+  @CsvSource({"mov -c:a aac,#", "mov -c:a pcm_s16le,#", "matroska -c:a pcm_s16le,."})
+  void mixesTheCentreChannelOnlyOfADeclaredLayout(String muxer, String expectedSound)
       throws IOException {
     Path upload =
         createUpload(
-            "-f lavfi -i color=s=64x36:d=0.5 -f lavfi -i aevalsrc=0|0|sin(3000*t)/2|0|0|0:d=0.5 -f mov -c:a "
-                + codec);
+            "-f lavfi -i color=s=64x36:d=0.5 -f lavfi -i aevalsrc=0|0|sin(3000*t)/2|0|0|0:d=0.5 -f "
+                + muxer);
     assertThat(TestVideos.describeSound(saveRecording(TestVideos.normaliseUpload(upload))))
         .isEqualTo(expectedSound);
   }
