@@ -4,7 +4,7 @@ gareplay=$(realpath "$1")
 output_zip=$(realpath "$2")
 directory=$(mktemp -d)
 process_ids=()
-trap 'kill "${process_ids[@]}" 2>/dev/null; rm -r "$directory"' EXIT
+trap 'kill "${process_ids[@]}" 2>/dev/null || true; rm -r "$directory"' EXIT
 cd "$directory"
 
 create_video() {
@@ -53,8 +53,8 @@ start_replicas .
 publish_video --spool spool --segments 12
 "$gareplay" clip cut --first 0 --last 7 --name cut --title "Tor für uns"
 "$gareplay" clip cut --first 5 --last 9 --name withdrawn
-"$gareplay" clip withdraw withdrawn
 call_api_as_fan clips -d '{"stream": "live", "last_seconds": 10}'
+"$gareplay" clip withdraw withdrawn
 "$gareplay" clip upload upload.mp4 --name upload --title "Upload"
 call_api_as_fan "uploads?title=Pending" --data-binary @upload.mp4
 "$gareplay" rotate-key
@@ -92,4 +92,21 @@ write_archive() {
 
   rm -f "$output_zip" ./*/lock
   jar --create --no-manifest --file "$output_zip" venue.json tickets.csv keys origin-? spool backup expected
+}
+
+# Ends the feed, and makes the changes that releases from 1b9a51d0 on support.
+edit_match() {
+  sleep 5
+  "$gareplay" clip cut --stream "$feed" --last-seconds 2 --name feed-cut
+  call_api_as_fan "feeds/$feed" -X DELETE
+  until call_api "clips/$feed" | grep -q ended; do sleep 1; done
+
+  "$gareplay" stream rename live "Main camera"
+  "$gareplay" clip cut --in-ms 1300 --out-ms 2100 --name trimmed
+  "$gareplay" clip pin trimmed
+  mkdir expected
+  printf 'block,seat\n0,1\n0,2\n' >seats.csv
+  "$gareplay" ticket issue --seats seats.csv expected/match-tickets.csv
+  "$gareplay" ticket revoke "$(tail -n 1 expected/match-tickets.csv | tr -d '\r' | grep -o '[^,]*$')" \
+    "$(tail -n 1 tickets.csv | tr -d '\r' | cut -d, -f3)"
 }
