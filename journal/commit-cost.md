@@ -14,7 +14,7 @@ The medians rose by 11 % in p50 and 7 % in CPU time, and both lie within 1b9a51d
 
 ## With the commit of each deadline
 
-An acknowledgement now waits for [a second commit](bug-k18-two-deadlines.md). By the same method:
+An acknowledgement now waits for [a second commit](bugs/bug-k18-two-deadlines.md). By the same method:
 
 | | 1b9a51d0 | 73c40e61 |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The cost of the fixes to the relaying
 
 One simulation per seed, with the relaying of 1b9a51d0 and with the fixes, both under the stricter checks. The fixes were not measured one by one.
-The campaign seeds predate the fixes for [recovery](bug-k4-late-recovery.md) of long backlogs and lone heads, and both rows that for [blocked downlinks](bug-slow-head-downlinks-stall-cluster.md).
+The campaign seeds predate the fixes for [recovery](bugs/bug-k4-late-recovery.md) of long backlogs and lone heads, and both rows that for [blocked downlinks](bugs/bug-slow-head-downlinks-stall-cluster.md).
 
 | Runs | Figure | Before | After |
 |---|---|---|---|
@@ -33,7 +33,7 @@ The last two rows ran `promise-check`'s scenarios and its history check, with al
 |---|---|---|
 | Before these fixes | 38 outside CI's slice | `overlapping-clips:basic` |
 | With the fixes for crowds and forged feedback | The slice's 24 | None |
-| Also with those for slow downlinks | 17 of the slice, `congested-edge-crash:basic` and `overlapping-clips:basic` | [`overlapping-clips:basic`](bug-k4-late-recovery.md) |
+| Also with those for slow downlinks | 17 of the slice, `congested-edge-crash:basic` and `overlapping-clips:basic` | [`overlapping-clips:basic`](bugs/bug-k4-late-recovery.md) |
 | c5671ae0 | 38 of the 41 with short segments | `forge-feedback:short` |
 | 115f6101 | All 123 | None |
 | 1469fd99, the final protocol | All 123 | None |
@@ -47,7 +47,7 @@ The failover clock was corrected once afterwards, in 5c37cc76, and the seeds wer
 |---|---|---|
 | Failover | 970005, 970006, 970007, 970012, 970026, 970029 | 24 of 636 failovers; not traced |
 | Durability | 970006, 970011 | Up to 46 and 37 s; not traced. The first has two clips on a channel that is 89 % busy. In the second, a whole block recovers over a radio of 6 Mbit/s. |
-| No recovery of motion | 970006, 970008 | 0.956, and [0.555](bug-overload-rate-outlasts-overload.md) |
+| No recovery of motion | 970006, 970008 | 0.956, and [0.555](bugs/bug-overload-rate-outlasts-overload.md) |
 | Idle load | 970005, 970231 | 2.3 and 1.2 Mbit/s on the tower, against a limit of 1. A repeat of the first with counted payloads sent no video then, but time replies, lease renewals and timelines for 1,563 phones. |
 
 ## stand.json at 2a5d2172
@@ -59,7 +59,7 @@ Seeds 1 to 3, alternately with 1b9a51d0 on an idle machine. Every segment played
 | `wait_p99_ms` | 192 to 195 | 188 to 198 |
 | `tower_copies` | 0.196 to 0.199 | 0.196 |
 | `control_airtime_share` | 0.0165 to 0.0169 | 0.0170 to 0.0174 |
-| `false_takeovers` | 0 | 5 to 6; [none since](bug-rotation-after-video-stops.md) |
+| `false_takeovers` | 0 | 5 to 6; [none since](bugs/bug-rotation-after-video-stops.md) |
 
 ## The headline venues
 

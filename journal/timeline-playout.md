@@ -147,7 +147,7 @@ numbers with new deadlines, which left five without an outcome. With 2 s segment
 | Skip it unless a record proves that its real deadline has passed | No violation in that run, but a first record proves nothing, so every cold start would report late skips |
 | Drop it if a record shows it as published. Otherwise wait for newer records until the next number is due, then skip it | No violation; chosen |
 
-A backlog that was published just before the phone learned the time was [fixed later](bug-k25-missing-outcomes.md).
+A backlog that was published just before the phone learned the time was [fixed later](bugs/bug-k25-missing-outcomes.md).
 
 **The directory came late, not the time.** In `shadowed-dense` (seed 4, 200 ms segments) two phones gave their first outcome at 7.8 and 8.0 s.
 I suspected the multi-hop time proof, but a trace showed their proofs at 1.5 and 3.8 s. They had asked for the directory only once or twice in 4 s,

@@ -80,7 +80,7 @@ class DegradedDiskTest extends ThreeReplicaFixture {
     cluster.assertPublishesWithin(6000);
   }
 
-  /** Fails if the test above is made to pass: see journal/bug-hung-follower-blocks-inclusion.md. */
+  /** Fails if the test above is made to pass: see journal/bugs/bug-hung-follower-blocks-inclusion.md. */
   @Test
   void shouldLoseNothingIfTheSurvivorsRestartAfterAHungInclusion() {
     loseReplica();

@@ -7,4 +7,4 @@
   [Slow heads](bug-slow-head-downlinks-stall-cluster.md) beside a working peer no longer pass for the capacity. The estimate grows ever faster without a queue: from 2 to 100 Mbit/s within 10 s instead of 23.
 - **Open:** If most of an edge's heads are slow and none has a working peer, their lag still lowers the estimate, for about 5 s in an extract of seed 90817.
 - **Test:** `RelayFaultTest.starvedTower_keepsKeyLayersAndHeads`, `TowerMeterTest.shouldReturnFromStarvationWithinTenSeconds`.
-- **Cost:** Not measured alone; see [the combined cost](relaying-costs.md).
+- **Cost:** Not measured alone; see [the combined cost](../relaying-costs.md).

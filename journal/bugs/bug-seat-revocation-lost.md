@@ -5,4 +5,4 @@
 - **Cause:** The route chose the serial from its own registry.
 - **Fix:** The command names seats. The leader chooses the serials, and the results come from the log entry.
 - **Test:** `LinearizabilityTest`, `ApiConsistencyTest.shouldServeOnlySavedSegmentsOnAnIsolatedReplica`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

@@ -1,6 +1,6 @@
 # `plan` trusted its samples, and took a nameless total for a seat
 
-**Found by** the comparison of samples with every seat ([venue planner](venue-planner.md#weighted-samples)): a sample gave 0.84 to 1.5 times the true bitrate.
+**Found by** the comparison of samples with every seat ([venue planner](../venue-planner.md#weighted-samples)): a sample gave 0.84 to 1.5 times the true bitrate.
 
 **Cause.** A sample has too few members to load the channel and the tower as the crowd does. Its bitrate was compared with the target as if it were exact.
 A row of totals was recognised only if it formed a stand of its own.

@@ -5,4 +5,4 @@
 - **Cause:** Reads were local.
 - **Fix:** Each request passes the read barrier. Without it, a replica serves the segments that it has with `X-Stale`, and answers 503 for the others.
 - **Test:** `ApiConsistencyTest.shouldServeOnlySavedSegmentsOnAnIsolatedReplica`, `LinearizabilityTest`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

@@ -5,4 +5,4 @@
 - **Cause:** The leader forgot refusals, so a retransmitted copy could succeed.
 - **Fix:** That of [the overwritten change](bug-acknowledged-change-overwritten.md).
 - **Test:** `CommandOutcomeTest.shouldNotExecuteALateCopyOfARefusedCommand`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

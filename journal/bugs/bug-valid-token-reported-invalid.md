@@ -5,4 +5,4 @@
 - **Cause:** The route classified tokens against an old registry.
 - **Fix:** Each request passes the read barrier first.
 - **Test:** `ApiConsistencyTest.shouldServeOnlySavedSegmentsOnAnIsolatedReplica`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

@@ -5,4 +5,4 @@
 - **Cause:** Refusals and changes without effect were answered from the leader's state without a majority.
 - **Fix:** The leader's own commands pass the read barrier first. A follower's request names its term, which is the same proof.
 - **Test:** `CommandOutcomeTest.shouldAnswerNothingOnAnIsolatedLeader`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

@@ -5,4 +5,4 @@
 - **Cause:** Season tickets passed the empty registry before the log was applied.
 - **Fix:** Tickets are checked after the read barrier.
 - **Test:** `ApiConsistencyTest.shouldAcceptNoTicketBeforeCatchingUp`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

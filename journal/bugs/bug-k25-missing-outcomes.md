@@ -1,6 +1,6 @@
 # Missing and late outcomes without the time or the schedule
 
-**Found by** the [simulations of playout](timeline-playout.md). No case plays wrong video.
+**Found by** the [simulations of playout](../timeline-playout.md). No case plays wrong video.
 
 **After a reboot** (fixed), segments got no outcome until the phone learned the time, because the boot clock had restarted. The checkpoint now also holds the wall
 clock, and uses it if the boot clock went back or shows less uptime than the absence, for an absence of up to 60 s. Test: `RestartPlayoutTest.shouldSkipEveryWatchedSegmentAfterReboot`.

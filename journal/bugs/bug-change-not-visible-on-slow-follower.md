@@ -5,4 +5,4 @@
 - **Cause:** At its timeout, the follower reported the leader's success without having applied it.
 - **Fix:** A command succeeds only when its replica applies the entry; the timeout gives 503.
 - **Test:** `CommandOutcomeTest.shouldNotConfirmAChangeThatTheReplicaHasNotApplied`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

@@ -11,4 +11,4 @@
   one of six runs still misses, at 1,087 ms; it was not traced. The count was also one before these changes, at 1,533 ms, and between none and two in the builds between.
   With the [early handover](bug-k2-late-failovers.md) of 8a293ef6, all six hold, the slowest at 849 ms. That is within the spread between builds, so it proves no fix.
 - **Test:** `ReplacementSupplyTest.shouldQueueLittleVideoUntilHeadsConfirmIt`; `EdgeFailoverTest.shouldNotAppointHeadsWhileBackupStillHasThem` and `shouldNotEnrolPhoneWhoseStatusCrossesItsRedirect`; two runs in the slice.
-- **Cost:** Ten messages per second from each edge to each other of its sector. Not measured alone; see [the combined cost](relaying-costs.md).
+- **Cost:** Ten messages per second from each edge to each other of its sector. Not measured alone; see [the combined cost](../relaying-costs.md).

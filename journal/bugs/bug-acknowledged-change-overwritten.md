@@ -6,4 +6,4 @@
 - **Fix:** Each copy names one term. That leader keeps its reply until the submitter has completed the command, and the submitter accepts a reply only from the current term.
 - **Rejected:** Logging every outcome: fans' equal cuts would fill the log.
 - **Test:** `CommandOutcomeTest.shouldNotExecuteALateCopyOfACommandWithoutEffect`, `LinearizabilityTest`.
-- **Cost:** See [linearizable requests](linearizable-requests.md).
+- **Cost:** See [linearizable requests](../linearizable-requests.md).

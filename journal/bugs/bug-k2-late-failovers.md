@@ -20,7 +20,7 @@
 | Heads fail just after their edge | 810025, 815171 | The deputies have no new video until the next edge has enrolled them. |
 | An overcrowded channel (K3) | The test above, with 288 phones | A head has one frame in a cycle of about 500 ms. The replacement transmits in time, but neighbours have often delivered the segment by its turn, and it needs two useful frames. No phone skipped. The plan of 100,000 seats was not repeated, so this cause is only likely there. |
 
-Seed 90428, the seeds from 700,002 and the two late failovers of `match-day.json` ([cost](relaying-costs.md)) were not traced.
+Seed 90428, the seeds from 700,002 and the two late failovers of `match-day.json` ([cost](../relaying-costs.md)) were not traced.
 
 **Failed attempts.** Giving an idle head symbols after 360 ms instead of 1 s did not help seed 810199. Shortening a deputy's timeout by the round trip failed `LostSubstituteTest.shouldReplaceBothHeadAndDeputy`.
 

@@ -7,4 +7,4 @@
 - **Result:** No seated phone missed a segment in 18 simulations (both segment lengths, 1.4 and 3 m/s), nor in the two real-time runs that kept up. One of two runs that did not keep up had skips; its seed had none when repeated.
 - **Limit:** The measurement needs three standbys. Smaller blocks keep the old detector.
 - **Test:** `AudienceTest.shouldHandOverHeadsWhoseVideoIsHalfLost`.
-- **Cost:** Up to 8 bytes per head's heartbeat. Not measured alone; see [the combined cost](relaying-costs.md).
+- **Cost:** Up to 8 bytes per head's heartbeat. Not measured alone; see [the combined cost](../relaying-costs.md).

@@ -1,6 +1,6 @@
 # One phone could raise its block's warning
 
-Recorded as a limit in [dashboard-health.md](dashboard-health.md).
+Recorded as a limit in [dashboard-health.md](../dashboard-health.md).
 
 **Cause.** A block summed the outcomes that its phones reported, up to 255 per message. A stream bounded them, but a silent phone could save up its allowance.
 

@@ -5,4 +5,4 @@
 - **Cause:** Each `--data`, the copy and its verification kept a whole index, each log was loaded twice, and every file had two paths in memory. The launcher gave `match` a quarter of the memory.
 - **Fix:** `StoredMatch` keeps only a summary and the files' ids. The launcher gives `match` 70 %.
 - **Test:** `LogLimitTest.shouldBackUpAndRestoreWithTheHeapOfOneLog`, which failed before.
-- **Cost:** None. The [largest match](commit-cost.md#a-full-match) now fits on that host.
+- **Cost:** None. The [largest match](../commit-cost.md#a-full-match) now fits on that host.

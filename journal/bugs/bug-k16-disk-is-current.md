@@ -1,6 +1,6 @@
 # Old disks, and `--disk-is-current`
 
-- **Found by:** The [design of recovery](origin-recovery.md), and a later code review.
+- **Found by:** The [design of recovery](../origin-recovery.md), and a later code review.
 - **Symptom:** `status` recommended the flag without its risk. Left in a unit file, it acted at every start. With it, or
   with old disks on every replica that held a commit, the match continued silently without acknowledged data.
 - **Cause:** No replica can notice that all its witnesses are old, and nothing recorded a use of the flag.
