@@ -13,6 +13,7 @@ final class PhaseTimer {
     TOWER,
     MEDIUM_ACCESS,
     NODES,
+    PROFILE,
     EFFECTS
   }
 
@@ -29,9 +30,13 @@ final class PhaseTimer {
     Map<String, Double> seconds = new LinkedHashMap<>();
     for (Phase phase : Phase.values()) {
       seconds.put(
-          phase.name().toLowerCase(Locale.ROOT),
-          Math.round(elapsedNs.getOrDefault(phase, 0L) / 1e6) / 1e3);
+          phase.name().toLowerCase(Locale.ROOT), toSeconds(elapsedNs.getOrDefault(phase, 0L)));
     }
     return seconds;
+  }
+
+  /** Rounds to milliseconds. */
+  static double toSeconds(long durationNs) {
+    return Math.round(durationNs / 1e6) / 1e3;
   }
 }

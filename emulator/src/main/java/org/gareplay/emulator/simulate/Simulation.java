@@ -34,12 +34,16 @@ public final class Simulation {
   private final List<Effect> effects = new ArrayList<>();
   private final TransmitListener transmitListener;
   private final PhaseTimer timer = new PhaseTimer();
+  private final ParallelPhaseProfile profile;
 
-  private Simulation(VirtualDriver driver, WindowExecutor executor) {
+  private Simulation(VirtualDriver driver, WindowExecutor executor, int threadCount) {
     this.driver = driver;
     this.executor = executor;
     harness = driver.context.harness();
     tasks = driver.listTasks();
+    profile =
+        new ParallelPhaseProfile(
+            threadCount, tasks.stream().map(task -> task.getClass().getSimpleName()).toList());
     transmitListener =
         (sender, startUs, frame) -> {
           harness.onTransmit(sender, startUs, frame);
@@ -64,7 +68,7 @@ public final class Simulation {
     long startNs = System.nanoTime();
     try (VirtualDriver driver = new VirtualDriver(scenario, options, plugin);
         WindowExecutor executor = new WindowExecutor(options.threadCount())) {
-      Simulation simulation = new Simulation(driver, executor);
+      Simulation simulation = new Simulation(driver, executor, options.threadCount());
       try {
         simulation.runWindows(options.progressListener());
       } catch (IllegalArgumentException e) {
@@ -89,7 +93,11 @@ public final class Simulation {
           options.payloadMode() == SimulationOptions.PayloadMode.COUNT
               ? List.of("Payload mode count ignores linear dependence; results are optimistic.")
               : List.of(),
-          Map.of("wall_s_by_phase", simulation.timer.getSecondsByPhase()));
+          Map.of(
+              "wall_s_by_phase",
+              simulation.timer.getSecondsByPhase(),
+              "parallel_phase",
+              simulation.profile.createSummary()));
     }
   }
 
@@ -116,14 +124,19 @@ public final class Simulation {
     timer.endPhase(PhaseTimer.Phase.TOWER);
     harness.getChannel().advanceTo(endUs, transmitListener);
     timer.endPhase(PhaseTimer.Phase.MEDIUM_ACCESS);
+    long phaseStartNs = System.nanoTime();
     executor.runTasks(
         tasks.size(),
         index -> {
           WindowTask task = tasks.get(index);
+          long taskStartNs = System.nanoTime();
           task.runWindow(startUs, endUs);
           task.moveEffects(effects);
+          profile.recordTask(index, taskStartNs, System.nanoTime());
         });
     timer.endPhase(PhaseTimer.Phase.NODES);
+    profile.recordWindow(phaseStartNs);
+    timer.endPhase(PhaseTimer.Phase.PROFILE);
     Collections.sort(effects);
     effects.forEach(effect -> effect.action().run());
     effects.clear();
