@@ -56,6 +56,7 @@ final class AudioAligner {
 
   private final Deque<Block> pending = new ArrayDeque<>();
   private int maxPendingCount = MAX_PENDING_COUNT;
+  private long lookaheadUs = LOOKAHEAD_US;
   private long nextTimestampUs;
   private long latestArrivalUs;
   private long longestIntervalUs;
@@ -200,6 +201,16 @@ final class AudioAligner {
     writeSilence(video.getEndUs() + LOOKAHEAD_US, output);
   }
 
+  /** Completes the audio of a part. What outlasts its video would displace the next part's. */
+  void endPart(VideoTimeline video, OutputStream output) throws IOException {
+    lookaheadUs = 0;
+    writePendingBlocks(video, output);
+    lookaheadUs = LOOKAHEAD_US;
+    pending.clear();
+    detachedOffsetUs = null;
+    writeSilence(video.getEndUs(), output);
+  }
+
   /** Writes each block that belongs to the video so far, and drops the blocks before it. */
   private void writePendingBlocks(VideoTimeline video, OutputStream output) throws IOException {
     int skippedCount = 0;
@@ -233,7 +244,7 @@ final class AudioAligner {
    * otherwise the one nearest to the block's arrival.
    */
   private @Nullable Long findOffsetUs(Block block, VideoTimeline video) {
-    long limitUs = video.getEndUs() + LOOKAHEAD_US;
+    long limitUs = video.getEndUs() + lookaheadUs;
     Long bestOffsetUs = null;
     long bestDistanceUs = Long.MAX_VALUE;
     long spanEndUs = limitUs;

@@ -1,10 +1,7 @@
 package org.gareplay.server.ingest;
 
-import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
-
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decodes an input to progressive, upright, letterboxed 4:2:0 pictures and to PCM, each with the
- * source's timestamp.
+ * source's timestamp. Each {@link Part} of the input gets a new {@link DecoderProcess}.
  */
 final class Decoder implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Decoder.class);
@@ -46,11 +43,6 @@ final class Decoder implements AutoCloseable {
   /** ffmpeg skips a DASH segment that does not exist yet, and then each later one at once. */
   private static final int MAX_SKIPPED_DASH_SEGMENT_COUNT = 20;
 
-  private static final int PICTURE_QUEUE_LENGTH = 4;
-
-  /** Large, because a full queue of events or audio could hold back an awaited picture. */
-  private static final int AUDIO_QUEUE_LENGTH = 8192;
-
   /**
    * A picture, some audio or the empty header of a fragment, with the event that announced it after
    * a wait of {@code waitedUs}.
@@ -59,16 +51,23 @@ final class Decoder implements AutoCloseable {
   record Frame(DecoderLog.Event event, byte[] bytes, long waitedUs) {}
 
   private final Input input;
-  private final AudioSocket socket = new AudioSocket();
-  private final FfmpegProcess process;
-  private final Channel<DecoderLog.Event> events = new Channel<>(AUDIO_QUEUE_LENGTH);
-  private final DecoderLog log = new DecoderLog(events::addItem);
+  private final Source parts;
+  private final VideoFormat format;
+  private final OverlapFilter overlap = new OverlapFilter();
   private final AtomicInteger audioHash = new AtomicInteger();
-  private final Channel<byte[]> pictures = new Channel<>(PICTURE_QUEUE_LENGTH);
-  private final Channel<ByteBuffer> audio = new Channel<>(AUDIO_QUEUE_LENGTH);
-  private @Nullable ByteBuffer unreadAudio = ByteBuffer.allocate(0);
 
-  /** Applies until the first picture. */
+  /** Null before the first part, and between two parts. */
+  private @Nullable Part part;
+
+  private volatile @Nullable DecoderProcess process;
+  private int partCount;
+  private boolean partContinuous;
+  private long previousPartEndUs;
+  private @Nullable Duration processingTimeout;
+  private long processingStartNs;
+  private volatile boolean closed;
+
+  /** Applies until the first picture of a part. */
   private @Nullable Duration initialTimeout;
 
   private boolean pictureDecoded;
@@ -81,7 +80,7 @@ final class Decoder implements AutoCloseable {
 
   private long waitedNs;
   private long frameWaitNs;
-  private final TrackMonitor tracks;
+  private TrackMonitor tracks = new TrackMonitor(/* audioSelected= */ false);
   private long earliestTimestampUs = Long.MAX_VALUE;
   private volatile long decodedUs;
   private volatile boolean audioMapped = true;
@@ -95,32 +94,46 @@ final class Decoder implements AutoCloseable {
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
   Decoder(Input input, VideoFormat format) throws IOException {
-    this.input = input;
-    stallTimeout = input.stallTimeout();
-    tracks = new TrackMonitor(input.audioStream() != null);
-    initialTimeout =
-        input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
+    this(input, Sources.openSource(input), format);
+  }
 
-    List<String> arguments = buildArguments(input, format, log, socket.getUrl());
+  /** Closes {@code parts} with itself. */
+  Decoder(Input input, Source parts, VideoFormat format) throws IOException {
+    this.input = input;
+    this.parts = parts;
+    this.format = format;
+    stallTimeout = input.stallTimeout();
     try {
-      process =
-          new FfmpegProcess(
-              "ffmpeg", arguments, !input.trusted(), log::parseLine, events::endItems);
+      FfmpegProcess.checkVersion("ffmpeg");
+      if (input.url().equals(Input.STANDARD_INPUT_URL)) {
+        startPart();
+      }
     } catch (IOException e) {
-      socket.close();
+      parts.close();
       throw e;
     }
-    if (input.stallTimeout() != null) {
-      startWatchdog();
-    }
-    int pictureBytes = format.width() * format.height() * 3 / 2;
-    pictures.startProducer("decoder-video", () -> readPicture(pictureBytes));
-    audio.startProducer("decoder-audio", socket::readBytes);
   }
 
   /** Limits the time until the end of the input. */
-  void setTimeout(Duration processingTimeout) {
-    process.setTimeout(processingTimeout);
+  synchronized void setTimeout(Duration timeout) {
+    processingTimeout = timeout;
+    processingStartNs = System.nanoTime();
+    limitProcess();
+  }
+
+  /** Returns the number of the latest frame's part, from 1. */
+  int getPartCount() {
+    return partCount;
+  }
+
+  /** See {@link Part#continuesTimestamps}. */
+  boolean isPartContinuous() {
+    return partContinuous;
+  }
+
+  /** Returns what {@link #getIndexedEndUs} was at the end of the previous part. */
+  long getPreviousPartEndUs() {
+    return previousPartEndUs;
   }
 
   /** Extends the input's stall timeout by the time for which a healthy source may send nothing. */
@@ -130,7 +143,7 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the input's stream if its URL is {@code pipe:0}. */
   OutputStream getStandardInput() {
-    return process.getStandardInput();
+    return Objects.requireNonNull(process).getProcess().getStandardInput();
   }
 
   boolean isOpened() {
@@ -150,6 +163,12 @@ final class Decoder implements AutoCloseable {
   /** Returns whether the sound is that of the selected track. Valid after the first frame. */
   boolean isAudioMapped() {
     return audioMapped;
+  }
+
+  /** Returns whether the latest frame's part has the selected audio track. */
+  boolean hasAudio() {
+    DecoderProcess current = process;
+    return current != null && current.getInput().findsAudio(source) && audioMapped;
   }
 
   /** Returns whether ffmpeg has exited by itself, and not for a stall or a change of tracks. */
@@ -176,10 +195,15 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
   long getIndexedEndUs() {
-    if (!source.format().equals("mov") || process.hasLoggedError()) {
+    DecoderProcess current = process;
+    if (current == null
+        || !source.format().equals("mov")
+        || current.getProcess().hasLoggedError()) {
       return 0;
     }
-    return log.hasAuxiliaryTrack() ? input.videoEndUs() : source.durationUs();
+    return current.getLog().hasAuxiliaryTrack()
+        ? current.getInput().videoEndUs()
+        : source.durationUs();
   }
 
   SourceDescription getSource() {
@@ -196,6 +220,9 @@ final class Decoder implements AutoCloseable {
    * streams declare durations too, so without a size the frames must bear the duration out.
    */
   boolean isFinite() {
+    if (parts.isRecording()) {
+      return true;
+    }
     if (!input.url().startsWith("http") || source.durationUs() == 0) {
       return false;
     }
@@ -210,7 +237,8 @@ final class Decoder implements AutoCloseable {
   /** Returns whether a new connection would certainly repeat the frames so far. */
   boolean isDownload() {
     return isFinite()
-        && (source.isSegmented()
+        && (parts.isRecording()
+            || source.isSegmented()
             || (source.sizeKnown() && decodedUs - source.durationUs() <= MAX_DURATION_ERROR_US));
   }
 
@@ -227,38 +255,97 @@ final class Decoder implements AutoCloseable {
   @Nullable Frame readFrame() throws IOException {
     frameWaitNs = 0;
     try {
-      for (DecoderLog.Event event = takeEvent(); event != null; event = takeEvent()) {
-        byte[] bytes = handleEvent(event);
-        if (bytes != null) {
-          return new Frame(event, bytes, frameWaitNs / 1000);
-        }
+      Frame frame = overlap.pollPicture();
+      while (frame == null && (part != null || startPart())) {
+        frame = readPartFrame(Objects.requireNonNull(part), Objects.requireNonNull(process));
       }
+      if (frame == null) {
+        exhausted = true;
+        ended = true;
+      }
+      return frame;
     } catch (IOException e) {
       ended = true;
       throw e;
     }
-    trackLost = tracks.hasLostTrack() || log.hasLaterVideo();
-    exhausted = true;
-    ended = true;
-    process.checkExit(input);
-    return null;
   }
 
   @Override
-  public void close() {
-    process.close();
-    events.close();
-    pictures.close();
-    audio.close();
-    socket.close();
+  public synchronized void close() {
+    closed = true;
+    parts.close();
+    closeProcess();
   }
 
-  private void startWatchdog() throws IOException {
-    try {
-      process.startWatchdog();
-    } catch (IOException e) {
-      close();
-      throw e;
+  /** Handles one event, and returns the frame that is due after it, if any. */
+  private @Nullable Frame readPartFrame(Part current, DecoderProcess decoder) throws IOException {
+    DecoderLog.Event event = takeEvent(decoder);
+    if (event == null) {
+      trackLost |= tracks.hasLostTrack() || decoder.getLog().hasLaterVideo();
+      exhausted = true;
+      decoder.checkExit();
+      exhausted = false;
+      overlap.endPart(current.getCutUs());
+      part = null;
+      return null;
+    }
+    byte[] bytes = handleEvent(event, decoder);
+    if (bytes == null) {
+      return null;
+    }
+    Frame frame = new Frame(event, bytes, frameWaitNs / 1000);
+    if (!(event instanceof DecoderLog.Picture)) {
+      return frame;
+    }
+    current.releaseContent();
+    overlap.addPicture(frame, current.getCutUs());
+    return overlap.pollPicture();
+  }
+
+  /** Returns false at the end of the input. */
+  private boolean startPart() throws IOException {
+    long startNs = System.nanoTime();
+    Part next = closed ? null : parts.readPart();
+    frameWaitNs += System.nanoTime() - startNs;
+    if (next == null) {
+      return false;
+    }
+    previousPartEndUs = getIndexedEndUs();
+    partCount++;
+    partContinuous = next.continuesTimestamps();
+    return startProcess(next, next.getInput());
+  }
+
+  /** Returns false if this decoder has been closed. */
+  private synchronized boolean startProcess(Part next, Input partInput) throws IOException {
+    closeProcess();
+    if (closed) {
+      return false;
+    }
+    DecoderProcess started = new DecoderProcess(partInput, format, next.openContent());
+    process = started;
+    part = next;
+    limitProcess();
+    tracks = new TrackMonitor(partInput.audioStream() != null);
+    audioMapped = true;
+    pictureDecoded = false;
+    waitedNs = 0;
+    boolean senderAwaited = input.listening() && !started.isPiped();
+    initialTimeout = input.stallTimeout() == null || senderAwaited ? null : FIRST_PICTURE_TIMEOUT;
+    return true;
+  }
+
+  private void limitProcess() {
+    DecoderProcess current = process;
+    if (current != null && processingTimeout != null) {
+      current.getProcess().setTimeout(processingTimeout, processingStartNs);
+    }
+  }
+
+  private void closeProcess() {
+    DecoderProcess current = process;
+    if (current != null) {
+      current.close();
     }
   }
 
@@ -275,12 +362,12 @@ final class Decoder implements AutoCloseable {
     return extended.compareTo(stallTimeout) > 0 ? extended : stallTimeout;
   }
 
-  private DecoderLog.@Nullable Event takeEvent() throws IOException {
+  private DecoderLog.@Nullable Event takeEvent(DecoderProcess decoder) throws IOException {
     Duration limit =
         Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
     long startNs = System.nanoTime();
     try {
-      return events.takeItem(limit.toNanos() - waitedNs);
+      return decoder.takeEvent(limit.toNanos() - waitedNs);
     } catch (TimeoutException e) {
       throw new InvalidVideoException(
           input.name() + " sent no picture for " + limit.toMillis() / 1000.0 + " s");
@@ -292,7 +379,8 @@ final class Decoder implements AutoCloseable {
   }
 
   /** Returns the frame that {@code event} announces, if any. */
-  private byte @Nullable [] handleEvent(DecoderLog.Event event) throws IOException {
+  private byte @Nullable [] handleEvent(DecoderLog.Event event, DecoderProcess decoder)
+      throws IOException {
     String problem = tracks.findProblem(event);
     if (problem != null && stallTimeout != null && !isFinite()) {
       throw new InvalidVideoException(input.name() + problem);
@@ -302,43 +390,21 @@ final class Decoder implements AutoCloseable {
       pictureDecoded = true;
       skippedSegmentCount = 0;
       waitedNs = 0;
-      return pictures.takeItem();
+      return decoder.takePicture();
     }
     if (event instanceof DecoderLog.Sound sound) {
       if (sound.sampleCount() > MAX_BLOCK_SAMPLE_COUNT) {
         throw new InvalidVideoException(input.name() + " has an audio frame of over 60 s");
       }
       recordTimestamp(sound.timestampUs());
-      byte[] samples = takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
+      byte[] samples = decoder.takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
       return audioMapped ? samples : null;
     }
     if (event instanceof DecoderLog.FragmentHeader) {
       return new byte[0];
     }
     if (event instanceof DecoderLog.Opened opened) {
-      source = opened.source();
-      if (input.videoStream() == null && source.isSegmented() && source.videoCount() > 1) {
-        throw new InvalidVideoException(input.name() + SEVERAL_VARIANTS);
-      }
-      latmIds = log.listLatmIds();
-      boolean untyped =
-          stallTimeout != null
-              && input.audioStream() != null
-              && log.mayHideAudioTrack(Math.max(1, input.audioTrack()), input.listening());
-      if (untyped && !input.hasProgramStreamProbe()) {
-        throw new InvalidVideoException(input.name() + UNTYPED_AUDIO);
-      }
-      if ((untyped || input.selectsAudioTrack()) && !input.findsAudio(source)) {
-        reportMissingAudio("track");
-      }
-      audioHash.set(log.getAudioHash());
-      if (stallTimeout != null) {
-        initialTimeout = FIRST_PICTURE_TIMEOUT;
-        stallTimeout = stallTimeout.plusNanos(isFinite() ? 0 : 1000 * source.getFragmentUs());
-        if (source.isSegmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
-          stallTimeout = MIN_SEGMENTED_TIMEOUT;
-        }
-      }
+      handleOpening(opened.source(), decoder);
     } else if (event instanceof DecoderLog.WrongPassphrase) {
       reportWrongPassphrase();
     } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
@@ -359,6 +425,42 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
     return null;
+  }
+
+  private void handleOpening(SourceDescription description, DecoderProcess decoder)
+      throws IOException {
+    if (!parts.acceptPart(description)) {
+      part = null;
+      return;
+    }
+    source = description;
+    Input partInput = decoder.getInput();
+    DecoderLog log = decoder.getLog();
+    if (partInput.videoStream() == null && source.isSegmented() && source.videoCount() > 1) {
+      throw new InvalidVideoException(input.name() + SEVERAL_VARIANTS);
+    }
+    latmIds = log.listLatmIds();
+    boolean untyped =
+        stallTimeout != null
+            && partInput.audioStream() != null
+            && log.mayHideAudioTrack(Math.max(1, partInput.audioTrack()), input.listening());
+    if (untyped && !partInput.hasProgramStreamProbe()) {
+      throw new InvalidVideoException(input.name() + UNTYPED_AUDIO);
+    }
+    if ((untyped || partInput.selectsAudioTrack()) && !partInput.findsAudio(source)) {
+      reportMissingAudio("track");
+    }
+    audioHash.set(log.getAudioHash());
+    Duration configured = input.stallTimeout();
+    if (configured != null) {
+      // The wait for a listener's sender does not count.
+      waitedNs = initialTimeout == null ? 0 : waitedNs;
+      initialTimeout = FIRST_PICTURE_TIMEOUT;
+      stallTimeout = configured.plusNanos(isFinite() ? 0 : 1000 * source.getFragmentUs());
+      if (source.isSegmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
+        stallTimeout = MIN_SEGMENTED_TIMEOUT;
+      }
+    }
   }
 
   private void reportSkippedSegment() throws InvalidVideoException {
@@ -404,67 +506,5 @@ final class Decoder implements AutoCloseable {
         decodedUs = spanUs;
       }
     }
-  }
-
-  private byte @Nullable [] takeAudio(int byteCount) throws IOException {
-    ByteBuffer samples = ByteBuffer.allocate(byteCount);
-    while (samples.hasRemaining() && unreadAudio != null) {
-      int count = Math.min(samples.remaining(), unreadAudio.remaining());
-      unreadAudio.get(samples.array(), samples.position(), count);
-      if (samples.position(samples.position() + count).hasRemaining()) {
-        unreadAudio = audio.takeItem();
-      }
-    }
-    return samples.hasRemaining() ? null : samples.array();
-  }
-
-  private byte @Nullable [] readPicture(int byteCount) throws IOException {
-    byte[] picture = new byte[byteCount];
-    return process.getStandardOutput().readNBytes(picture, 0, byteCount) == byteCount
-        ? picture
-        : null;
-  }
-
-  private static List<String> buildArguments(
-      Input input, VideoFormat format, DecoderLog log, String audioUrl) {
-    List<String> arguments = input.toArguments();
-    arguments.addAll(0, input.decoderOptions());
-    // -copyts turns off ffmpeg's own repair of timestamps, which only some containers get.
-    arguments.addAll(0, formatArguments("-nostdin -nostats -copyts -filter_threads 2"));
-    // Only this level reports the headers of MP4 fragments.
-    arguments.addAll(0, formatArguments("-loglevel repeat+level+debug"));
-    // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
-    arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
-    arguments.addAll(
-        formatArguments(
-            "-map %s -vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
-                + " -f rawvideo -flush_packets 1 pipe:1",
-            Objects.requireNonNullElse(input.videoStream(), Input.FIRST_VIDEO),
-            buildVideoFilters(input, format, log)));
-    arguments.addAll(List.of("-map", input.audioStream() == null ? "1:a" : input.audioStream()));
-    arguments.addAll(
-        formatArguments(
-            "-af %s,aformat=s16:%d:stereo,%s -f s16le -flush_packets 1",
-            input.audioChannels().getFilters(), Packager.SAMPLE_RATE, log.getAudioFilters()));
-    arguments.add(audioUrl);
-    return arguments;
-  }
-
-  private static String buildVideoFilters(Input input, VideoFormat format, DecoderLog log) {
-    String size =
-        "w='2*max(1,round(min(%1$s,%2$s*dar)/2))':h='2*max(1,round(min(%2$s,%1$s/dar)/2))'"
-            .formatted(format.width(), format.height());
-    return String.join(
-        ",",
-        // Slow-motion recordings have up to 240 frames per second, which need not all be scaled.
-        // The first timestamp of RTP is wrong, so it must not remove the second picture.
-        "select='lt(n,%s)+not(between(t-prev_selected_t,1e-6,0.45/%s))'"
-            .formatted(input.url().matches("rts?ps?://.*") ? 2 : 1, format.maxFramesPerSecond()),
-        "yadif=deint=interlaced",
-        log.getVideoFilters(),
-        // Equal matrices leave Y'CbCr values to the ColourConverter.
-        "scale=" + size + ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:eval=frame",
-        "format=yuv420p",
-        "pad=" + format.width() + ":" + format.height() + ":-1:-1:eval=frame");
   }
 }

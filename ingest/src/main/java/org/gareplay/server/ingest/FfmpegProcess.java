@@ -98,10 +98,15 @@ final class FfmpegProcess implements AutoCloseable {
 
   /** Kills the process after {@code timeout}, which makes {@link #checkExit} fail. */
   FfmpegProcess setTimeout(Duration timeout) {
+    return setTimeout(timeout, System.nanoTime());
+  }
+
+  /** Counts {@code timeout} from {@code startNs}. */
+  FfmpegProcess setTimeout(Duration timeout, long startNs) {
     var unused =
         process
             .onExit()
-            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .orTimeout(startNs + timeout.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
             .exceptionally(
                 timedOut -> {
                   expiredTimeout = timeout;

@@ -38,6 +38,7 @@ record Input(
     @Nullable Duration stallTimeout,
     boolean listening,
     long videoEndUs) {
+  static final String STANDARD_INPUT_URL = "pipe:0";
   static final String FIRST_VIDEO = "0:V:0";
 
   /** Selects the first audio track, if there is one. */

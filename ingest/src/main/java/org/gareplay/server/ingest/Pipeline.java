@@ -41,7 +41,9 @@ final class Pipeline implements AutoCloseable {
   private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
   private final @Nullable StartFilter startFilter;
-  private final RewindFilter rewindFilter;
+  private RewindFilter rewindFilter;
+  private final Source parts;
+  private @Nullable FragmentTracker fragments;
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private @Nullable OverloadGuard overloadGuard;
   private @Nullable Boolean untimed;
@@ -76,6 +78,18 @@ final class Pipeline implements AutoCloseable {
    */
   Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter, @Nullable StartPoint start)
       throws IOException {
+    this(input, Sources.openSource(input), format, repeatFilter, start);
+  }
+
+  /** Closes {@code parts} with itself. */
+  Pipeline(
+      Input input,
+      Source parts,
+      VideoFormat format,
+      RepeatFilter repeatFilter,
+      @Nullable StartPoint start)
+      throws IOException {
+    this.parts = parts;
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
     this.input = input;
@@ -83,7 +97,7 @@ final class Pipeline implements AutoCloseable {
     this.format = format;
     synchroniser = new Synchroniser(input.live());
     rewindFilter = new RewindFilter(input.name());
-    decoder = new Decoder(input, format);
+    decoder = new Decoder(input, parts, format);
     if (input.trusted()) {
       synchroniser.expectRecording(
           this::isRecording, () -> decoder.isDownload() || decoder.getSource().sizeKnown());
@@ -169,30 +183,45 @@ final class Pipeline implements AutoCloseable {
     }
   }
 
-  private void copyFrames() throws IOException {
-    Decoder.Frame frame = decoder.readFrame();
+  private void startPart() throws IOException {
+    if (!decoder.isPartContinuous()) {
+      writePictures();
+      synchroniser.endPart(decoder.getPreviousPartEndUs());
+    }
+    rewindFilter = new RewindFilter(input.name());
     SourceDescription source = decoder.getSource();
-    FragmentTracker fragments =
-        new FragmentTracker(
-            source.getFragmentUs(), source.videoCount() + source.audioIndexes().size());
-    boolean fragmented = input.live() && decoder.getSource().mp4();
-    if (fragmented) {
-      synchroniser.expectFragments(fragments);
+    if (!input.live() || !source.mp4()) {
+      fragments = null;
+    } else if (fragments == null) {
+      fragments =
+          new FragmentTracker(
+              source.getFragmentUs(), source.videoCount() + source.audioIndexes().size());
     }
-    if (hasAudio()) {
-      synchroniser.expectAudio(decoder.getSource().hasBatchedAudio());
+    synchroniser.expectFragments(fragments);
+    if (decoder.hasAudio()) {
+      synchroniser.expectAudio(source.hasBatchedAudio());
     }
-    if (source.isRtp() && hasAudio()) {
+    if (source.isRtp() && decoder.hasAudio()) {
       synchroniser.expectRtp();
     }
-    if (decoder.getSource().isContinuous()) {
+    if (source.isContinuous()) {
       synchroniser.expectContinuousTimestamps();
     }
-    long latestSoundNs = System.nanoTime();
-    for (; frame != null; frame = decoder.readFrame()) {
+  }
+
+  private void copyFrames() throws IOException {
+    int partCount = 0;
+    long latestSoundNs = 0;
+    for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
+      if (partCount != decoder.getPartCount()) {
+        partCount = decoder.getPartCount();
+        latestSoundNs = System.nanoTime();
+        startPart();
+      }
       long nowNs = System.nanoTime();
       latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
-      synchroniser.setAudioAge(hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
+      synchroniser.setAudioAge(
+          decoder.hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
       handleWait(frame.waitedUs());
       sourceWaitUs += soundUs > 0 ? frame.waitedUs() : 0;
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
@@ -217,19 +246,17 @@ final class Pipeline implements AutoCloseable {
           picturelessUs.addAndGet(durationUs);
         }
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
-      } else if (frame.event() instanceof DecoderLog.FragmentHeader) {
+      } else if (frame.event() instanceof DecoderLog.FragmentHeader && fragments != null) {
         fragments.addHeader();
       }
-      decoder.setMaxPause(fragmented ? fragments.getMaxPauseUs() : 0);
+      decoder.setMaxPause(fragments == null ? 0 : fragments.getMaxPauseUs());
     }
   }
 
-  private boolean hasAudio() {
-    return input.findsAudio(decoder.getSource()) && decoder.isAudioMapped();
-  }
-
-  private boolean hasFragmentedAudio() {
-    return input.live() && decoder.getSource().mp4() && hasAudio();
+  /** A later part of a recording may have fragments even if the first has none. */
+  private boolean mayHaveFragmentedAudio() {
+    return input.live()
+        && (parts.isRecording() || (decoder.getSource().mp4() && decoder.hasAudio()));
   }
 
   private boolean isUntimed() {
@@ -328,7 +355,7 @@ final class Pipeline implements AutoCloseable {
       }
       int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
       EncoderLadder encoders =
-          new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
+          new EncoderLadder(format, framesPerSecond, input.live(), mayHaveFragmentedAudio());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
       if (startFilter != null) {

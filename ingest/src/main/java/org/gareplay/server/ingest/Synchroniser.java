@@ -64,6 +64,10 @@ final class Synchroniser {
   private byte @Nullable [] previousPicture;
   private @Nullable FragmentTracker fragments;
   private boolean skipping;
+
+  /** Whether the previous picture belongs to a part with unrelated timestamps. */
+  private boolean partEnded;
+
   private long maxStillUs;
   private BooleanSupplier recorded = () -> false;
   private BooleanSupplier certainlyRecorded = () -> false;
@@ -91,8 +95,8 @@ final class Synchroniser {
     maxStillUs = MAX_STILL_US;
   }
 
-  /** Declares a live MP4 source. Must precede {@link #expectAudio} and the first frame. */
-  void expectFragments(FragmentTracker tracker) {
+  /** Declares a live MP4 part, or none. Must precede {@link #expectAudio} and its first frame. */
+  void expectFragments(@Nullable FragmentTracker tracker) {
     fragments = tracker;
   }
 
@@ -127,7 +131,7 @@ final class Synchroniser {
   }
 
   void addAudio(long timestampUs, byte[] samples) throws IOException {
-    Output started = previousPicture == null ? null : output;
+    Output started = previousPicture == null || partEnded ? null : output;
     if (fragments != null) {
       fragments.addAudio(
           started == null || timestampUs == DecoderLog.NO_TIMESTAMP
@@ -149,11 +153,14 @@ final class Synchroniser {
     Output started = Objects.requireNonNull(output);
     VideoTimeline timeline = started.timeline();
     long leadUs = timestampUs - audio.getPendingStartUs(timestampUs);
-    if (previousPicture == null
-        && leadUs > (mayBeLive() ? MAX_GAP_US : MIN_AUDIO_LEAD_US)
-        && isRecorded()) {
-      timeline.startSpan(timestampUs - leadUs);
+    boolean soundLeads =
+        (previousPicture == null || partEnded)
+            && leadUs > (mayBeLive() ? MAX_GAP_US : MIN_AUDIO_LEAD_US)
+            && isRecorded();
+    if (soundLeads || partEnded) {
+      timeline.startSpan(timestampUs - (soundLeads ? leadUs : 0));
     }
+    partEnded = false;
     long maxGapUs =
         skipping || !timeline.hasStarted()
             ? 0
@@ -190,7 +197,23 @@ final class Synchroniser {
     if (output == null || previousPicture == null) {
       return;
     }
-    long lastPictureUs = output.timeline().getLatestTimestampUs();
+    StillWriter still = startLastStill(output, previousPicture, declaredEndUs);
+    audio.finishAudio(output.timeline(), still);
+    still.finishStill();
+  }
+
+  /** Like {@link #finishOutput}, but the next picture continues the output. */
+  void endPart(long declaredEndUs) throws IOException {
+    if (output != null && previousPicture != null && !partEnded) {
+      StillWriter still = startLastStill(output, previousPicture, declaredEndUs);
+      audio.endPart(output.timeline(), still);
+      still.finishStill();
+      partEnded = true;
+    }
+  }
+
+  private StillWriter startLastStill(Output started, byte[] picture, long declaredEndUs) {
+    long lastPictureUs = started.timeline().getLatestTimestampUs();
     long soundUs =
         Math.min(
             audio.getPendingEndUs(lastPictureUs) - lastPictureUs,
@@ -199,10 +222,7 @@ final class Synchroniser {
     long declaredUs = declaredEndUs - lastPictureUs;
     long stillUs = Math.max(soundUs, declaredUs <= maxStillUs ? declaredUs : 0);
     boolean kept = stillUs > 2 * MIN_AUDIO_LEAD_US && isRecorded();
-    StillWriter still =
-        output.startStill(previousPicture, output.timeline().finishPictures(kept ? stillUs : 0));
-    audio.finishAudio(output.timeline(), still);
-    still.finishStill();
+    return started.startStill(picture, started.timeline().finishPictures(kept ? stillUs : 0));
   }
 
   private boolean mayBeLive() {

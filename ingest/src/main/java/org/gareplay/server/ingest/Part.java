@@ -1,0 +1,60 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** What one {@link DecoderProcess} reads of a {@link Source}. */
+interface Part {
+  /** Opens bytes at their start. */
+  interface ContentOpener {
+    InputStream openContent() throws IOException;
+  }
+
+  /** Returns a part that ffmpeg opens by itself. */
+  static Part ofInput(Input input) {
+    return () -> input;
+  }
+
+  /** {@code input} must have the URL {@code pipe:0}. */
+  static Part ofContent(Input input, ContentOpener opener) {
+    return new Part() {
+      @Override
+      public Input getInput() {
+        return input;
+      }
+
+      @Override
+      public InputStream openContent() throws IOException {
+        return opener.openContent();
+      }
+    };
+  }
+
+  Input getInput();
+
+  /**
+   * Returns ffmpeg's standard input, or null if ffmpeg opens the input's URL. Until {@link
+   * #releaseContent}, another call gives the same bytes to another process.
+   */
+  default @Nullable InputStream openContent() throws IOException {
+    return null;
+  }
+
+  /** Declares that {@link #openContent} is not called again. */
+  default void releaseContent() {}
+
+  /** Returns false if the part follows the previous one directly, whatever its timestamps are. */
+  default boolean continuesTimestamps() {
+    return false;
+  }
+
+  /**
+   * Returns the timestamp from which the next part has the pictures, if that part repeats this
+   * one's last group of pictures; or else {@link DecoderLog#NO_TIMESTAMP}. Final once the content
+   * has ended.
+   */
+  default long getCutUs() {
+    return DecoderLog.NO_TIMESTAMP;
+  }
+}

@@ -1,0 +1,33 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to an input, as a sequence of parts within which the tracks stay the same. One
+ * thread reads; any thread may close it.
+ */
+interface Source extends AutoCloseable {
+  static Source ofParts(List<Part> parts) {
+    Iterator<Part> remaining = parts.iterator();
+    return () -> remaining.hasNext() ? remaining.next() : null;
+  }
+
+  /** Blocks until the next part starts. Returns null after the last one or {@link #close}. */
+  @Nullable Part readPart() throws IOException;
+
+  /** Returns whether to decode the latest part, which ffmpeg has opened, or else to skip it. */
+  default boolean acceptPart(SourceDescription description) throws IOException {
+    return true;
+  }
+
+  /** Returns whether the input is certainly a recording, whatever its parts declare. */
+  default boolean isRecording() {
+    return false;
+  }
+
+  @Override
+  default void close() {}
+}
