@@ -143,7 +143,9 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the input's stream if its URL is {@code pipe:0}. */
   OutputStream getStandardInput() {
-    return Objects.requireNonNull(process).getProcess().getStandardInput();
+    return input.url().equals(Input.STANDARD_INPUT_URL)
+        ? Objects.requireNonNull(process).getProcess().getStandardInput()
+        : OutputStream.nullOutputStream();
   }
 
   boolean isOpened() {
