@@ -1,3 +1,5 @@
+package org.gareplay.benchmarks;
+
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -19,18 +21,18 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
+import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.VenueFile;
-import org.gareplay.server.publisher.PublisherClient;
 
 /**
  * Times the origin's endpoints, commands and recovery on three real processes.
  *
- * <p>Usage: {@code java -cp 'target/launcher/lib/*' scripts/OriginBenchmark.java SEGMENTS CLIPS}.
- * It needs 0.4 MB of temporary space per segment; a three-hour match has 54000.
+ * <p>Usage: {@code benchmarks/run origin SEGMENTS CLIPS}. It needs 0.4 MB of temporary space per
+ * segment; a three-hour match has 54000.
  */
 public final class OriginBenchmark {
   private static final String LAUNCHER =
@@ -96,7 +98,8 @@ public final class OriginBenchmark {
       measureAction(
           "save 2 s of video",
           segmentCount / 10,
-          index -> publishChunks(publisher, segments.subList(index % 30 * 10, index % 30 * 10 + 10)));
+          index ->
+              publishChunks(publisher, segments.subList(index % 30 * 10, index % 30 * 10 + 10)));
     }
     long stepMs = (200L * segmentCount - 10_000) / clipCount;
     measureAction(
@@ -244,7 +247,12 @@ public final class OriginBenchmark {
 
   private PublisherClient startPublisher(String stream) throws IOException {
     return PublisherClient.start(
-        venue, keys, stream, recording.format(), directory.resolve("spool-" + stream), manifest -> {});
+        venue,
+        keys,
+        stream,
+        recording.format(),
+        directory.resolve("spool-" + stream),
+        manifest -> {});
   }
 
   private static void publishChunks(PublisherClient publisher, List<CaptureChunk> chunks)
@@ -299,7 +307,7 @@ public final class OriginBenchmark {
 
   private byte[] sendRequest(int index, String route, String token, byte[] body)
       throws IOException, InterruptedException {
-    String[] parts = route.split(" ");
+    String[] parts = route.split(" ", -1);
     URI uri =
         venue
             .origins()

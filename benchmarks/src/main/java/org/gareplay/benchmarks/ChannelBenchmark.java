@@ -1,3 +1,5 @@
+package org.gareplay.benchmarks;
+
 import java.util.List;
 import java.util.Random;
 import org.gareplay.emulator.channel.Channel;
@@ -10,8 +12,7 @@ import org.gareplay.protocol.radio.Rate;
  * Times the channel alone, on one thread, for a bowl of 40,000 phones with seven simultaneous video
  * senders and 10,000 low-power control frames per second.
  *
- * <p>Usage: {@code java -XX:+UseParallelGC -cp 'target/launcher/lib/*'
- * scripts/ChannelBenchmark.java [PARTITION_SIZE]}
+ * <p>Usage: {@code benchmarks/run channel [PARTITION_SIZE]}
  */
 public final class ChannelBenchmark {
   private static final int PHONE_COUNT = 40_000;
@@ -42,13 +43,15 @@ public final class ChannelBenchmark {
     double[] yM = new double[PHONE_COUNT];
     for (int phone = 0; phone < PHONE_COUNT; phone++) {
       int cluster = phone / 100;
-      double angle = (cluster / 5 + random.nextDouble()) * 2 * Math.PI / 80;
+      int arc = cluster / 5;
+      double angle = (arc + random.nextDouble()) * 2 * Math.PI / 80;
       double radiusM = 77 + 7.5 * (cluster % 5 + random.nextDouble());
       xM[phone] = radiusM * Math.cos(angle);
       yM[phone] = radiusM * Math.sin(angle);
     }
     ChannelSettings settings =
-        new ChannelSettings(40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true, true);
+        new ChannelSettings(
+            40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true, true);
     Channel channel =
         new Channel(new ChannelConfig(1, settings, List.of(), WINDOW_US, partitionSize), xM, yM);
     for (int phone = 0; phone < PHONE_COUNT; phone++) {
@@ -60,7 +63,7 @@ public final class ChannelBenchmark {
   private static void runWindow(Channel channel, Random random) {
     long nowUs = channel.getTimeUs();
     for (int group = 0; group < 7 && nowUs % TURN_US < TURN_US - GUARD_US; group++) {
-      int sender = (int) ((nowUs / TURN_US + group * 57) % 400) * 100;
+      int sender = (int) ((nowUs / TURN_US + group * 57L) % 400) * 100;
       while (channel.getQueuedFrameCount(sender, nowUs) < 3) {
         channel.send(sender, nowUs, VIDEO);
         channel.send(sender, nowUs, VIDEO);

@@ -1,3 +1,5 @@
+package org.gareplay.benchmarks;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,11 +18,11 @@ import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
 
 /**
- * Publishes random bytes in 200 ms segments to the running origin of the working directory's {@code
- * venue.json}, and prints each stream's time from capture to acknowledgement.
+ * Publishes random bytes in 200 ms segments to the running origin of {@code DIRECTORY/venue.json},
+ * and prints each stream's time from capture to acknowledgement.
  *
- * <p>Usage: {@code java -cp 'LAUNCHER/lib/*' IngestBenchmark.java STREAMS SECONDS SPEED KBPS...}.
- * {@code SPEED} is the multiple of real time, and each {@code KBPS} is one rendition.
+ * <p>Usage: {@code benchmarks/run ingest DIRECTORY STREAMS SECONDS SPEED KBPS...}. {@code SPEED} is
+ * the multiple of real time, and each {@code KBPS} is one rendition.
  */
 public final class IngestBenchmark {
   private static final int SEGMENT_MS = 200;
@@ -28,13 +30,14 @@ public final class IngestBenchmark {
   private IngestBenchmark() {}
 
   public static void main(String[] arguments) throws Exception {
-    int streamCount = Integer.parseInt(arguments[0]);
-    int segmentCount = Integer.parseInt(arguments[1]) * 1000 / SEGMENT_MS;
-    long intervalNs = (long) (SEGMENT_MS * 1e6 / Double.parseDouble(arguments[2]));
+    int streamCount = Integer.parseInt(arguments[1]);
+    int segmentCount = Integer.parseInt(arguments[2]) * 1000 / SEGMENT_MS;
+    long intervalNs = (long) (SEGMENT_MS * 1e6 / Double.parseDouble(arguments[3]));
     StreamFormat format =
-        new StreamFormat(SEGMENT_MS, 1000, Arrays.stream(arguments).skip(3).map(Integer::valueOf).toList());
-    VenueFile venue = VenueFile.readFile(Path.of("venue.json"));
-    KeyDirectory keys = new KeyDirectory(Path.of("keys"));
+        new StreamFormat(
+            SEGMENT_MS, 1000, Arrays.stream(arguments).skip(4).map(Integer::valueOf).toList());
+    VenueFile venue = VenueFile.readFile(Path.of(arguments[0], "venue.json"));
+    KeyDirectory keys = new KeyDirectory(Path.of(arguments[0], "keys"));
     long[][] lagsNs = new long[streamCount][segmentCount];
     long startNs = System.nanoTime() + Duration.ofSeconds(3).toNanos();
     List<PublisherClient> publishers = new ArrayList<>();
@@ -46,7 +49,7 @@ public final class IngestBenchmark {
               keys,
               "load-" + publishers.size(),
               format,
-              Files.createTempDirectory(Path.of(""), "spool-"),
+              Files.createTempDirectory(Path.of(arguments[0]), "spool-"),
               manifest -> {
                 int index = acknowledgedCount.getAndIncrement();
                 streamLagsNs[index] = System.nanoTime() - startNs - index * intervalNs;
