@@ -33,6 +33,7 @@ public final class Main {
           CalibrateCommand.class,
           OriginCommand.class,
           PublishCommand.class,
+          SpoolCommand.class,
           ClipCommand.class,
           StreamCommand.class,
           ExportCommand.class,

@@ -2,26 +2,17 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Packager;
 import org.gareplay.media.StreamFormat;
-import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.api.SegmentView;
 import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherClient;
-import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +34,8 @@ final class PublishCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DeploymentOptions deployment;
   @Mixin private CameraOptions source;
+  @Mixin private SpoolOptions spool;
+  @Mixin private DrainOptions drain;
 
   @Option(
       names = "--drain",
@@ -51,11 +44,10 @@ final class PublishCommand implements Callable<Integer> {
   private boolean drainOnly;
 
   @Option(
-      names = "--stream",
-      paramLabel = "NAME",
-      defaultValue = "live",
-      description = "Stream name (default: live).")
-  private String stream;
+      names = "--main",
+      negatable = true,
+      description = "Rank a new stream first (default: only the stream named live).")
+  private @Nullable Boolean mainCamera;
 
   @Option(
       names = "--title",
@@ -64,81 +56,56 @@ final class PublishCommand implements Callable<Integer> {
   private String title = "";
 
   @Option(
-      names = "--spool",
-      paramLabel = "DIR",
-      description = "Directory for unacknowledged segments (default: spool/NAME).")
-  private @Nullable Path spoolDirectory;
-
-  @Option(
       names = "--segments",
       paramLabel = "COUNT",
       description = "Stop after this many segments.")
   private int maxSegmentCount = Integer.MAX_VALUE;
 
-  @Option(
-      names = "--drain-timeout-s",
-      paramLabel = "SECONDS",
-      defaultValue = "60",
-      description = "Time to wait for acknowledgements after the input ends (default: 60).")
-  private int drainTimeoutSeconds;
-
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopping;
-
-  /**
-   * Keeps a reader of standard output that has stopped from blocking the publisher's event loop.
-   */
-  private final ExecutorService printer = Executors.newSingleThreadExecutor();
 
   @Override
   public Integer call() throws IOException {
     checkOptions();
-    Path spool =
-        Objects.requireNonNullElse(spoolDirectory, Path.of("spool", Names.checkStreamName(stream)));
+    String stream = spool.getStream();
     VenueFile venue = deployment.readVenue();
-    try (Camera camera = source.openCamera();
+    Path spoolDirectory = spool.findDirectory(deployment);
+    try (SegmentPrinter printer = new SegmentPrinter(stream, spec.commandLine().getOut());
+        Camera camera = source.openCamera();
         PublisherClient publisher =
             PublisherClient.start(
                 venue,
                 deployment.getKeys(),
                 stream,
                 drainOnly ? StreamFormat.BASIC : source.getStreamFormat(),
-                spool,
-                this::printSegment,
-                drainOnly ? Publisher::setDrainOnly : created -> created.setTitle(title))) {
+                spoolDirectory,
+                printer::printSegment,
+                this::configurePublisher)) {
       if (camera != null) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCapture(camera), "shutdown"));
         try {
           captureSegments(camera, publisher);
         } catch (IOException e) {
           // The video before the failure is still saved.
-          publisher.awaitDrained(Duration.ofSeconds(drainTimeoutSeconds));
+          publisher.awaitDrained(drain.getTimeout());
           throw e;
         }
       }
-      if (!publisher.awaitDrained(Duration.ofSeconds(drainTimeoutSeconds))) {
-        throw new IOException(
-            "the origin did not acknowledge all segments within "
-                + drainTimeoutSeconds
-                + " s; they stay in "
-                + spool
-                + " for 'publish --drain'");
-      }
-      checkNothingDiscarded(publisher);
+      drain.drainSpool(publisher, spoolDirectory, "publish --drain");
     } finally {
-      CompletableFuture.runAsync(printer::shutdown, printer).join();
       finished.countDown();
     }
     return 0;
   }
 
-  private static void checkNothingDiscarded(PublisherClient publisher) throws IOException {
-    List<String> losses = new ArrayList<>();
-    publisher
-        .getDiscardCounts()
-        .forEach((reason, count) -> losses.add(count + " (" + reason + ")"));
-    if (!losses.isEmpty()) {
-      throw new IOException("discarded segments: " + String.join(", ", losses));
+  private void configurePublisher(Publisher publisher) {
+    if (drainOnly) {
+      publisher.setDrainOnly();
+    } else {
+      publisher.setTitle(title);
+      publisher.setMainCamera(
+          Objects.requireNonNullElse(
+              mainCamera, spool.getStream().equals(SpoolOptions.DEFAULT_STREAM)));
     }
   }
 
@@ -147,9 +114,10 @@ final class PublishCommand implements Callable<Integer> {
     if (source.getSourceCount() + (drainOnly ? 1 : 0) != 1) {
       throw new IllegalArgumentException("expected exactly one of INPUT, --built-in and --drain");
     }
-    if (maxSegmentCount < 1 || drainTimeoutSeconds < 1) {
-      throw new IllegalArgumentException("--segments and --drain-timeout-s must be at least 1");
+    if (maxSegmentCount < 1) {
+      throw new IllegalArgumentException("--segments must be at least 1");
     }
+    drain.checkOptions();
   }
 
   private void captureSegments(Camera camera, PublisherClient publisher) throws IOException {
@@ -181,10 +149,5 @@ final class PublishCommand implements Callable<Integer> {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private void printSegment(Manifest manifest) {
-    String line = Json.MAPPER.valueToTree(SegmentView.describeSegment(stream, manifest)).toString();
-    printer.execute(() -> spec.commandLine().getOut().println(line));
   }
 }

@@ -100,6 +100,7 @@ final class ProblemRules {
         listServerProblems("origin", status.origins(), ProblemRules::listOriginProblems));
     warnings.addAll(listCutLinks(status.origins()));
     warnings.addAll(listServerProblems("edge", status.edges(), ProblemRules::listEdgeProblems));
+    warnings.addAll(IngestProblems.listProblems(status.origins()));
     streams.forEach(stream -> warnings.addAll(listCameraProblems(stream)));
     status.origins().stream()
         .map(DeploymentStatus.Node::report)

@@ -107,9 +107,8 @@ public final class StatusClient {
       if (report instanceof EdgeReport && !READER.readTree(response.body()).has("sector_mbps")) {
         throw new IOException("its report has no field \"sector_mbps\"; upgrade the edge");
       }
-      if (report instanceof OriginStatus
-          && !READER.readTree(response.body()).has("streams_on_backup")) {
-        throw new IOException("its report has no field \"streams_on_backup\"; upgrade the origin");
+      if (report instanceof OriginStatus && !READER.readTree(response.body()).has("ingest")) {
+        throw new IOException("its report has no field \"ingest\"; upgrade the origin");
       }
       return report;
     } catch (IOException e) {

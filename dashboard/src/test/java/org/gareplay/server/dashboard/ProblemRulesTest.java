@@ -9,6 +9,7 @@ import org.gareplay.server.edge.Playback;
 import org.gareplay.server.edge.RecentActivity;
 import org.gareplay.server.edge.StreamHealth;
 import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.origin.service.IngestStatus;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +85,8 @@ class ProblemRulesTest {
   void shouldReportNoOutageWhileTheLeaderOnlyCopiesFiles(
       ReplicaStatus.Role role, String problem, int expectedCount) {
     ReplicaStatus replica = new ReplicaStatus(0, role, 0, 1, 1, List.of(), 9, 0, 0);
-    OriginStatus origin = new OriginStatus(replica, problem, 0, 0, 0, 0, 0, 0, List.of());
+    OriginStatus origin =
+        new OriginStatus(replica, problem, 0, 0, 0, 0, 0, 0, List.of(), IngestStatus.NONE);
     DeploymentStatus status =
         new DeploymentStatus(List.of(new Node<>(0, URL, origin, null)), List.of());
 
@@ -112,6 +114,10 @@ class ProblemRulesTest {
     ReplicaStatus.Role role = id == 0 ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
     ReplicaStatus replica =
         new ReplicaStatus(id, role, 0, 1, 1, List.of(reachablePeerIds), 0, 0, 0);
-    return new Node<>(id, URL, new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of()), null);
+    return new Node<>(
+        id,
+        URL,
+        new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), IngestStatus.NONE),
+        null);
   }
 }

@@ -142,7 +142,8 @@ final class FeedSpool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     publisher.close();
-    if (obsolete) {
+    // Only an operator deletes withheld segments.
+    if (obsolete && publisher.getWithheldCount() == 0) {
       Directories.deleteRecursively(directory);
     }
   }

@@ -33,6 +33,7 @@ import org.gareplay.server.origin.service.IngestService;
 import org.gareplay.server.origin.service.PublicationService;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SectorPeaks;
+import org.gareplay.server.replication.DirectoryMarkers;
 import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
@@ -108,7 +109,16 @@ public final class Origin {
     barrier = new ReadBarrier(replica, time, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
     carriedAccess = new CarriedAccessService(replica, commands);
-    ingest = new IngestService(replica, time, clients, entries, feed, commands, receipts);
+    ingest =
+        new IngestService(
+            replica,
+            time,
+            clients,
+            entries,
+            feed,
+            commands,
+            receipts,
+            !DirectoryMarkers.readRetiredIds(disk).isEmpty());
     publications = new PublicationService(replica, time, entries, feed, ingest::onSegmentPublished);
   }
 
@@ -134,6 +144,7 @@ public final class Origin {
   private void dispatchPublisherMessage(Client client, byte[] bytes) {
     OriginMessage message = OriginMessage.parseMessage(bytes);
     if (message instanceof OriginMessage.Probe probe) {
+      ingest.recordReport(probe);
       if (answerHeartbeat(PeerMessageKind.FROM_PUBLISHER, client, probe.heartbeat(), bytes)) {
         ingest.onProbe(client, probe);
       }
@@ -301,7 +312,8 @@ public final class Origin {
         feed.getSubscriberCount(),
         malformedMessageCount,
         time.getWallClockSkewMs(),
-        ingest.listStreamsOnBackup());
+        ingest.listStreamsOnBackup(),
+        ingest.getStatus());
   }
 
   private @Nullable String findProblem() {

@@ -1,6 +1,7 @@
 package org.gareplay.server.origin;
 
 import java.util.List;
+import org.gareplay.server.origin.service.IngestStatus;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,8 @@ public record OriginStatus(
     int edgeCount,
     long malformedMessageCount,
     long clockSkewMs,
-    List<String> streamsOnBackup) {
+    List<String> streamsOnBackup,
+    IngestStatus ingest) {
 
   /** Returns this status for a replica that still has to copy data besides the log's. */
   public OriginStatus withCopyingProblem(String description) {
@@ -37,6 +39,7 @@ public record OriginStatus(
         edgeCount,
         malformedMessageCount,
         clockSkewMs,
-        streamsOnBackup);
+        streamsOnBackup,
+        ingest);
   }
 }

@@ -132,6 +132,14 @@ public final class OriginServer implements AutoCloseable {
     FunctionCounter.builder(
             "gareplay.origin.segments", replica, source -> source.getStatus().segmentCount())
         .register(registry);
+    Gauge.builder(
+            "gareplay.origin.withheld.segments", () -> getStatus().ingest().countWithheldSegments())
+        .register(registry);
+    FunctionCounter.builder(
+            "gareplay.origin.dropped.video.seconds",
+            replica,
+            source -> source.getStatus().ingest().sumDroppedMs() / 1e3)
+        .register(registry);
     FunctionCounter.builder(
             "gareplay.origin.malformed.messages",
             replica,

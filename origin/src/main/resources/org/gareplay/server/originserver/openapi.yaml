@@ -579,6 +579,27 @@ components:
         malformed_message_count: {type: integer, format: int64}
         clock_skew_ms: {type: integer, format: int64}
         streams_on_backup: {type: array, items: {type: string}, description: Only the leader lists them.}
+        ingest:
+          type: object
+          properties:
+            dropped:
+              type: array
+              description: The streams that have dropped live video in this match.
+              items:
+                type: object
+                properties:
+                  stream: {type: string}
+                  recent_ms: {type: integer, format: int64, description: Found within the last 30 s.}
+                  total_ms: {type: integer, format: int64}
+            withheld:
+              type: array
+              description: The spools with segments that wait for an operator's decision.
+              items:
+                type: object
+                properties:
+                  stream: {type: string}
+                  spool: {type: string, description: 'HOST:PATH'}
+                  segment_count: {type: integer}
         replica:
           type: object
           properties:

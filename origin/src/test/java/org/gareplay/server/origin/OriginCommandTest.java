@@ -17,8 +17,10 @@ import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.message.PublisherReport;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -223,12 +225,14 @@ class OriginCommandTest {
             7,
             StreamFormat.BASIC,
             OriginMessage.PublisherState.READY,
-            new OriginMessage.Capture(7, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 200),
+            cluster.getMatchTimeMs(),
+            new OriginMessage.Capture(
+                7, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 200, CaptureContext.NONE),
             0,
             0,
             0,
             OriginMessage.Title.NONE,
-            false);
+            PublisherReport.NONE);
     List<byte[]> answers = new ArrayList<>();
     cluster.messageObserver = answers::add;
     cluster
@@ -236,7 +240,9 @@ class OriginCommandTest {
         .onPublisherMessage(cluster.nowUs, EDGE, probe.toBytes());
 
     assertThat(OriginMessage.parseMessage(answers.get(1)))
-        .isEqualTo(new OriginMessage.Refusal(7, false, "stream \"live\" has another publisher"));
+        .isEqualTo(
+            new OriginMessage.Refusal(
+                7, OriginMessage.Refusal.Action.RETRY, "stream \"live\" has another publisher"));
     cluster.assertConverged();
   }
 

@@ -214,7 +214,7 @@ final class VirtualCluster implements AutoCloseable {
     }
 
     @Override
-    public void onRefused(String reason, boolean discarded) {
+    public void onRefused(String reason, OriginMessage.Refusal.Action action) {
       refusals.add(reason);
     }
 
@@ -318,6 +318,10 @@ final class VirtualCluster implements AutoCloseable {
   int maxMessageBytes = Integer.MAX_VALUE;
   int chunkBytes = 2000;
   boolean capturing = true;
+
+  /** Whether the next run of the publisher sends its withheld segments. */
+  boolean releasing;
+
   int changedDeadlineCount;
 
   /** Takes effect when the publisher starts. Segments last a multiple of 200 ms. */
@@ -362,7 +366,7 @@ final class VirtualCluster implements AutoCloseable {
   void startNode(int id, StartMode mode) {
     Node node = nodes.get(id);
     if (id == PUBLISHER) {
-      publisher = new Publisher("live", format, replicaCount, 1, node, node.disk);
+      publisher = new Publisher("live", format, replicaCount, 1, node, node.disk, releasing);
       node.nodePublisher = publisher;
       chunkIndex = 0;
     } else if (id == EDGE) {

@@ -7,10 +7,13 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.feed.LeaderLink;
 import org.gareplay.server.feed.ReceiptFile;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.message.OriginMessage.Refusal.Action;
 import org.gareplay.server.message.PublisherIds;
+import org.gareplay.server.message.PublisherReport;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.SyncQueue;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,8 @@ public final class Publisher {
 
   /** Leaves time to reach the leader through a follower within 1 s. */
   private static final long LEADER_TIMEOUT_US = 500_000;
+
+  private static final long RECOUNT_INTERVAL_US = 1_000_000;
 
   private final String stream;
   private final StreamFormat format;
@@ -58,6 +63,15 @@ public final class Publisher {
   private OriginMessage.@Nullable Refusal rejection;
 
   private boolean onBackup;
+  private boolean mainCamera;
+  private String spoolLocation = "";
+  private long nextRecountUs;
+
+  /** The number of withheld segments in the probes since {@link #reportedAtUs}, or -1. */
+  private int reportedCount = -1;
+
+  private long reportedAtUs;
+  private boolean reportConfirmed;
   private String lastRefusalReason = "";
   private OriginMessage.Title title = OriginMessage.Title.NONE;
   private long segmentToken;
@@ -77,14 +91,26 @@ public final class Publisher {
       long randomSeed,
       PublisherHost host,
       Disk disk) {
+    this(stream, format, replicaCount, randomSeed, host, disk, /* releasing= */ false);
+  }
+
+  /** If {@code releasing}, the origin saves the withheld segments whatever their capture times. */
+  public Publisher(
+      String stream,
+      StreamFormat format,
+      int replicaCount,
+      long randomSeed,
+      PublisherHost host,
+      Disk disk,
+      boolean releasing) {
     this.stream = Names.checkStreamName(stream);
     this.format = format;
     this.replicaCount = replicaCount;
     this.randomSeed = randomSeed;
     this.host = host;
-    spool = new Spool(disk, stream);
-    previousRunId = spool.readRunId();
     receipts = new ReceiptFile(disk);
+    spool = new Spool(disk, stream, receipts.getLatest().matchId(), releasing);
+    previousRunId = spool.readRunId();
     link.addReceipt(receipts.getLatest());
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
   }
@@ -105,6 +131,16 @@ public final class Publisher {
   /** Tells the operator whether a backup input replaces the camera. */
   public void setOnBackup(boolean onBackup) {
     this.onBackup = onBackup;
+  }
+
+  /** Ranks the stream first, unless it has been first or an operator has ranked it. */
+  public void setMainCamera(boolean mainCamera) {
+    this.mainCamera = mainCamera;
+  }
+
+  /** Names the spool in reports of withheld segments, in at most 255 bytes. */
+  public void setSpoolLocation(String spoolLocation) {
+    this.spoolLocation = spoolLocation;
   }
 
   /**
@@ -142,17 +178,22 @@ public final class Publisher {
     overflowing = diskFull || (overflowing && !(atSegmentStart && chunk.keyFrame()));
     atSegmentStart = chunk.isEndOfSegment();
     if (!overflowing) {
+      OriginMessage.CommitReceipt receipt = receipts.getLatest();
       spool.appendChunk(
           chunk,
-          new Spool.CaptureTime(capturedAtMs, capturedAtUs),
+          new Spool.CaptureTime(
+              capturedAtMs,
+              capturedAtUs,
+              new CaptureContext(
+                  CaptureContext.Source.CURRENT_RUN, receipt.matchId(), receipt.index())),
           endOfFeed,
           format,
           segmentToken != 0 ? segmentToken : ensureStarted(nowUs).nextLong() | 1);
     } else if (!alreadyReported) {
       spool.interruptCapture();
-      host.onRefused("the spool's disk is full", true);
+      host.onRefused("the spool's disk is full", Action.DISCARD);
     }
-    discardRejectedSegment(nowUs);
+    removeRejectedSegment(nowUs);
     sendChunks();
     syncQueue.runAfterSync(() -> {});
     syncQueue.startPendingSync(nowUs);
@@ -167,11 +208,12 @@ public final class Publisher {
       return;
     }
     if (message instanceof OriginMessage.LeaderReply reply) {
-      if (getState() == OriginMessage.PublisherState.UNSYNCHRONISED) {
+      if (!link.getClock().isRunning() && spool.getSegmentCount() > 0) {
         nextProbeUs = nowUs;
       }
       link.onReply(nowUs, replicaId, reply);
       storeReceipt(nowUs, reply.receipt());
+      reportConfirmed |= reply.echoedUs() >= reportedAtUs;
     } else if (message instanceof OriginMessage.StandbyNotice) {
       standby = true;
     } else if (message instanceof OriginMessage.ProbeReply reply) {
@@ -187,7 +229,8 @@ public final class Publisher {
         && isOldestSegment(acknowledgement.segmentToken())
         && spool.isOldestComplete()) {
       lastRefusalReason = "";
-      removeOldestSegment(nowUs);
+      spool.removeOldestSegment();
+      continueWithNextSegment(nowUs);
       if (!runIdWritten && spool.writeRunId(publisherId)) {
         runIdWritten = true;
         syncQueue.runAfterSync(() -> {});
@@ -198,10 +241,10 @@ public final class Publisher {
     } else if (message instanceof OriginMessage.Refusal refusal
         && isOldestSegment(refusal.segmentToken())) {
       restartSending(-1, 0);
-      if (refusal.permanent()) {
+      if (refusal.action() != Action.RETRY) {
         rejection = refusal;
       }
-      if (!discardRejectedSegment(nowUs)) {
+      if (!removeRejectedSegment(nowUs)) {
         reportRefusal(refusal.reason());
       }
     }
@@ -216,18 +259,23 @@ public final class Publisher {
   }
 
   /** Waits for the segment's last chunk, because its remainder must not become a segment. */
-  private boolean discardRejectedSegment(long nowUs) {
+  private boolean removeRejectedSegment(long nowUs) {
     if (rejection == null || !spool.isOldestComplete()) {
       return false;
     }
     String reason = rejection.reason();
-    removeOldestSegment(nowUs);
-    host.onRefused(reason, true);
+    Action action = spool.isOldestTiedToWithheldVideo() ? Action.WITHHOLD : rejection.action();
+    if (action == Action.WITHHOLD) {
+      spool.withholdOldestSegment();
+    } else {
+      spool.removeOldestSegment();
+    }
+    continueWithNextSegment(nowUs);
+    host.onRefused(reason, action);
     return true;
   }
 
-  private void removeOldestSegment(long nowUs) {
-    spool.removeOldestSegment();
+  private void continueWithNextSegment(long nowUs) {
     rejection = null;
     if (receiverId < 0 || sentSequence < spool.getStartSequence()) {
       restartSending(-1, 0);
@@ -243,7 +291,7 @@ public final class Publisher {
   private void reportRefusal(String reason) {
     if (!reason.equals(lastRefusalReason)) {
       lastRefusalReason = reason;
-      host.onRefused(reason, false);
+      host.onRefused(reason, Action.RETRY);
     }
   }
 
@@ -287,10 +335,7 @@ public final class Publisher {
     }
     nextProbeUs = nowUs + PROBE_INTERVAL_US;
     Spool.Header oldest = spool.getOldestHeader();
-    if (oldest == null && (drainOnly || diskFull)) {
-      // A probe would set the stream's format, and keep a standby from taking over.
-      return;
-    }
+    PublisherReport report = updateReport(nowUs);
     for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
       host.sendToOrigin(
           replicaId,
@@ -300,19 +345,34 @@ public final class Publisher {
                   publisherId,
                   oldest == null ? format : oldest.format(),
                   getState(),
+                  link.getClock().getSampledMs(),
                   spool.describeOldestChunk(link.getClock()),
                   spool.getStartSequence(),
                   sentSequence,
                   attempt,
                   title,
-                  onBackup)
+                  report)
               .toBytes());
     }
   }
 
+  private PublisherReport updateReport(long nowUs) {
+    if (nowUs >= nextRecountUs) {
+      nextRecountUs = nowUs + RECOUNT_INTERVAL_US;
+      spool.recountWithheldSegments();
+    }
+    if (reportedCount != spool.getWithheldCount()) {
+      reportedCount = spool.getWithheldCount();
+      reportedAtUs = nowUs;
+      reportConfirmed = false;
+    }
+    return new PublisherReport(onBackup, mainCamera, spoolLocation, reportedCount);
+  }
+
   private OriginMessage.PublisherState getState() {
-    if (!link.getClock().isRunning() && spool.getSegmentCount() > 0) {
-      return OriginMessage.PublisherState.UNSYNCHRONISED;
+    if (spool.getSegmentCount() == 0 && (drainOnly || diskFull)) {
+      // A claim would set the stream's format, and keep a standby from taking over.
+      return OriginMessage.PublisherState.IDLE;
     }
     return standby ? OriginMessage.PublisherState.STANDBY : OriginMessage.PublisherState.READY;
   }
@@ -322,7 +382,17 @@ public final class Publisher {
     return nextProbeUs;
   }
 
-  /** Returns the number of unacknowledged segments, including the one being captured. */
+  /** Returns the number of segments that wait for an operator's decision. */
+  public int getWithheldSegmentCount() {
+    return spool.getWithheldCount();
+  }
+
+  /** Returns whether the leader has received {@link #getWithheldSegmentCount}. */
+  public boolean isReportConfirmed() {
+    return reportConfirmed && reportedCount == spool.getWithheldCount();
+  }
+
+  /** Returns the number of segments still to be saved, including the one being captured. */
   public int getSpooledSegmentCount() {
     return spool.getSegmentCount();
   }

@@ -2,6 +2,7 @@ package org.gareplay.server.publisher;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -14,12 +15,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.message.Names;
+import org.gareplay.server.message.OriginMessage.Refusal.Action;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.MessageClient;
 import org.gareplay.server.transport.NodeRunner;
@@ -33,24 +37,31 @@ import org.slf4j.LoggerFactory;
 public final class PublisherClient implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PublisherClient.class);
 
+  /** A report takes one round trip; this covers a TLS handshake and an election. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
+
   private final String stream;
   private final NodeRunner runner;
   private final Consumer<Manifest> acknowledgementListener;
   private final Publisher publisher;
   private final List<MessageClient> replicas = new CopyOnWriteArrayList<>();
-  private final List<CompletableFuture<Boolean>> drainWaiters = new ArrayList<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private volatile int withheldCount;
   private volatile Set<Integer> unreachableReplicas = Set.of();
   private final Map<String, Integer> discardCountsByReason = new ConcurrentSkipListMap<>();
 
   /** A standby discards segments for hours, so a reason is logged once between acknowledgements. */
-  private String loggedDiscardReason = "";
+  private String loggedRejectionReason = "";
 
   private PublisherClient(
       String stream,
       StreamFormat format,
       int replicaCount,
       NodeRunner runner,
-      Consumer<Manifest> acknowledgementListener) {
+      Consumer<Manifest> acknowledgementListener,
+      boolean releasing) {
     this.stream = stream;
     this.runner = runner;
     this.acknowledgementListener = acknowledgementListener;
@@ -61,7 +72,9 @@ public final class PublisherClient implements AutoCloseable {
             replicaCount,
             new SecureRandom().nextLong(),
             new Host(),
-            runner.getDisk());
+            runner.getDisk(),
+            releasing);
+    withheldCount = publisher.getWithheldSegmentCount();
   }
 
   /** Starts a publisher that keeps the stream's title. */
@@ -82,7 +95,7 @@ public final class PublisherClient implements AutoCloseable {
    *
    * @param acknowledgementListener receives the manifest of each segment's top rendition, and must
    *     not block
-   * @param initializer may call {@link Publisher#setTitle} or {@link Publisher#setDrainOnly}
+   * @param initializer may call the setters of {@link Publisher}
    */
   public static PublisherClient start(
       VenueFile venue,
@@ -93,13 +106,80 @@ public final class PublisherClient implements AutoCloseable {
       Consumer<Manifest> acknowledgementListener,
       Consumer<Publisher> initializer)
       throws IOException {
+    return start(
+        venue,
+        keys,
+        stream,
+        format,
+        spoolDirectory,
+        acknowledgementListener,
+        initializer,
+        /* releasing= */ false);
+  }
+
+  /** Starts to send what the spool holds, including its withheld segments, and adds no chunk. */
+  public static PublisherClient startRelease(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener)
+      throws IOException {
+    return start(
+        venue,
+        keys,
+        stream,
+        StreamFormat.BASIC,
+        spoolDirectory,
+        acknowledgementListener,
+        Publisher::setDrainOnly,
+        /* releasing= */ true);
+  }
+
+  /**
+   * Tells the origin that a spool has no withheld segments, and returns whether it answered. It
+   * does not open the spool, which another publisher may be using.
+   */
+  public static boolean reportNoneWithheld(
+      VenueFile venue, KeyDirectory keys, String stream, Path spoolDirectory) throws IOException {
+    String location = SpoolPaths.describeLocation(spoolDirectory);
+    Path emptySpool = Files.createTempDirectory("gareplay-spool");
+    try (PublisherClient client =
+        start(
+            venue,
+            keys,
+            stream,
+            StreamFormat.BASIC,
+            emptySpool,
+            manifest -> {},
+            publisher -> {
+              publisher.setDrainOnly();
+              publisher.setSpoolLocation(location);
+            })) {
+      return client.awaitReported();
+    } finally {
+      Directories.deleteRecursively(emptySpool);
+    }
+  }
+
+  private static PublisherClient start(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      StreamFormat format,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener,
+      Consumer<Publisher> initializer,
+      boolean releasing)
+      throws IOException {
     NodeRunner runner =
         new NodeRunner(
             "publisher-" + Names.checkStreamName(stream), spoolDirectory, ServerClock::getNowUs);
     try {
       PublisherClient client =
           new PublisherClient(
-              stream, format, venue.origins().size(), runner, acknowledgementListener);
+              stream, format, venue.origins().size(), runner, acknowledgementListener, releasing);
+      client.publisher.setSpoolLocation(SpoolPaths.describeLocation(spoolDirectory));
       initializer.accept(client.publisher);
       for (VenueFile.Node node : venue.origins()) {
         int replicaId = client.replicas.size();
@@ -145,22 +225,36 @@ public final class PublisherClient implements AutoCloseable {
     runner.submitEvent(nowUs -> publisher.setOnBackup(onBackup));
   }
 
-  /** Returns whether the spool became empty within {@code timeout}. */
+  /** Returns whether each segment was saved, discarded or withheld within {@code timeout}. */
   public boolean awaitDrained(Duration timeout) {
-    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    return awaitCondition(() -> publisher.getSpooledSegmentCount() == 0, timeout);
+  }
+
+  /** Returns whether the origin has learned {@link #getWithheldCount} within a few seconds. */
+  public boolean awaitReported() {
+    return awaitCondition(publisher::isReportConfirmed, REPORT_TIMEOUT);
+  }
+
+  /** See {@link Publisher#getWithheldSegmentCount}. */
+  public int getWithheldCount() {
+    return withheldCount;
+  }
+
+  private boolean awaitCondition(BooleanSupplier condition, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
     runner.submitEvent(
         nowUs -> {
-          drainWaiters.add(drained);
-          notifyIfDrained();
+          waiters.add(new Waiter(condition, result));
+          notifyWaiters();
         });
-    boolean empty =
-        drained
+    boolean met =
+        result
             .applyToEither(
                 runner.getTermination().handle((unused, failure) -> false), Function.identity())
             .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
             .join();
     checkFailure();
-    return empty;
+    return met;
   }
 
   /** Returns the number of segments that this run has discarded or cut short, by reason. */
@@ -176,14 +270,18 @@ public final class PublisherClient implements AutoCloseable {
   private void onMessage(long nowUs, int replicaId, byte[] message) {
     if (!unreachableReplicas.contains(replicaId)) {
       publisher.onMessage(nowUs, replicaId, message);
+      notifyWaiters();
     }
   }
 
-  private void notifyIfDrained() {
-    if (publisher.getSpooledSegmentCount() == 0) {
-      drainWaiters.forEach(waiter -> waiter.complete(true));
-      drainWaiters.clear();
+  private void notifyWaiters() {
+    withheldCount = publisher.getWithheldSegmentCount();
+    for (Waiter waiter : waiters) {
+      if (waiter.condition.getAsBoolean()) {
+        waiter.result.complete(true);
+      }
     }
+    waiters.removeIf(waiter -> waiter.result.isDone());
   }
 
   private void checkFailure() {
@@ -218,25 +316,31 @@ public final class PublisherClient implements AutoCloseable {
 
     @Override
     public void onAcknowledged(Manifest manifest) {
-      loggedDiscardReason = "";
+      loggedRejectionReason = "";
       acknowledgementListener.accept(manifest);
-      notifyIfDrained();
     }
 
     @Override
-    public void onRefused(String reason, boolean discarded) {
-      if (!discarded || !reason.equals(loggedDiscardReason)) {
+    public void onRefused(String reason, Action action) {
+      if (action == Action.RETRY || !reason.equals(loggedRejectionReason)) {
         logger
             .atWarn()
             .addKeyValue("stream", stream)
             .addKeyValue("reason", reason)
-            .log(discarded ? "segment discarded" : "segment refused");
+            .log(
+                switch (action) {
+                  case RETRY -> "segment refused";
+                  case DISCARD -> "segment discarded";
+                  case WITHHOLD -> "segment withheld";
+                });
       }
-      if (discarded) {
-        loggedDiscardReason = reason;
+      if (action != Action.RETRY) {
+        loggedRejectionReason = reason;
+      }
+      if (action == Action.DISCARD) {
         discardCountsByReason.merge(reason, 1, Integer::sum);
       }
-      notifyIfDrained();
+      notifyWaiters();
     }
   }
 }

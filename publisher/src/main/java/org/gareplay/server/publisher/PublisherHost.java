@@ -2,6 +2,7 @@ package org.gareplay.server.publisher;
 
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.feed.OriginTransport;
+import org.gareplay.server.message.OriginMessage;
 
 /** The facilities that a {@link Publisher} uses. No method blocks or calls back. */
 public interface PublisherHost extends OriginTransport {
@@ -13,6 +14,6 @@ public interface PublisherHost extends OriginTransport {
   /** Reports that a segment is durable on a majority of the replicas. */
   default void onAcknowledged(Manifest manifest) {}
 
-  /** Reports a refusal. The segment is retried, unless it was {@code discarded}. */
-  default void onRefused(String reason, boolean discarded) {}
+  /** Reports a refusal, and what the publisher does with the segment. */
+  default void onRefused(String reason, OriginMessage.Refusal.Action action) {}
 }

@@ -2,9 +2,11 @@ package org.gareplay.server.publisher;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.gareplay.media.CaptureChunk;
@@ -14,6 +16,7 @@ import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.storage.Disk;
@@ -23,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged segments of one stream: one file per segment, one frame per chunk. The chunks
- * have consecutive sequence numbers, which hold for one run.
+ * have consecutive sequence numbers, which hold for one run. A withheld segment leaves that
+ * sequence, and keeps its file under another name.
  */
 final class Spool {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int RUN_FORMAT_VERSION = 3;
   private static final String RUN_FILE_NAME = "last-run";
-  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.spool");
+  static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.spool");
 
   /** Covers the framing and the file system's own blocks. */
   private static final int MIN_FREE_BYTES = 1 << 20;
@@ -45,14 +50,14 @@ final class Spool {
    *
    * @param localUs the publisher's clock, which each run starts at the wall-clock time
    */
-  record CaptureTime(long matchMs, long localUs) {
+  record CaptureTime(long matchMs, long localUs, CaptureContext context) {
     OriginMessage.Capture toCapture(Header header, int durationMs, MatchClock clock) {
       long convertedMs =
           localUs != MatchClock.UNKNOWN && clock.isRunning()
               ? clock.convertPastUs(localUs) / 1000
               : MatchClock.UNKNOWN;
       return new OriginMessage.Capture(
-          header.token, header.previousToken, matchMs, convertedMs, durationMs);
+          header.token, header.previousToken, matchMs, convertedMs, durationMs, context);
     }
   }
 
@@ -81,6 +86,10 @@ final class Spool {
       lastTime = first.time;
     }
 
+    CaptureContext.Source getSource() {
+      return firstTime.context.source();
+    }
+
     int getSize() {
       return frameOffsets.get(frameOffsets.size() - 1);
     }
@@ -89,6 +98,12 @@ final class Spool {
   private final Disk disk;
   private final String stream;
   private final NavigableMap<Long, SegmentFile> filesBySequence = new TreeMap<>();
+  private final Set<String> withheldNames = new HashSet<>();
+
+  /** The match of the chunks whose format does not name one. */
+  private final long receiptMatchId;
+
+  private long lastWithheldToken;
   private long nextFileNumber;
   private long endSequence;
   private long totalBytes;
@@ -96,33 +111,57 @@ final class Spool {
   /** The token that the next segment may name as its predecessor. */
   private long previousToken;
 
-  Spool(Disk disk, String stream) {
+  /** If {@code releasing}, the withheld segments are sent like the others. */
+  Spool(Disk disk, String stream, long receiptMatchId, boolean releasing) {
+    this.receiptMatchId = receiptMatchId;
     this.disk = disk;
     this.stream = stream;
     for (String name : disk.listFiles()) {
-      if (FILE_NAME.matcher(name).matches()) {
+      if (isSegmentFile(name)) {
         nextFileNumber = HexFormat.fromHexDigitsToLong(name, 0, 16) + 1;
         try {
-          recoverFile(name);
+          if (releasing || !WithheldFiles.isWithheld(name)) {
+            recoverFile(name);
+          } else {
+            lastWithheldToken = readToken(name);
+          }
         } catch (MalformedMessageException e) {
           throw new StorageFormatException(
               "spool file " + name + " is malformed: " + e.getMessage());
         }
       }
     }
+    disk.listFiles().stream().filter(WithheldFiles::isWithheld).forEach(withheldNames::add);
     previousToken = 0;
+  }
+
+  static boolean isSegmentFile(String name) {
+    return FILE_NAME.matcher(name).matches() || WithheldFiles.isWithheld(name);
+  }
+
+  private byte[] readFile(String name) {
+    return disk.readBytes(name, 0, Math.toIntExact(disk.getSize(name)));
+  }
+
+  private long readToken(String name) {
+    WireReader frame = Frames.openFrame(readFile(name), 0, Integer.MAX_VALUE);
+    return frame == null ? 0 : parseEntry(frame, CaptureContext.Source.EARLIER_RUN).header.token;
   }
 
   /** Keeps the intact chunks, and ends the segment there if its capture was interrupted. */
   private void recoverFile(String name) {
-    byte[] bytes = disk.readBytes(name, 0, Math.toIntExact(disk.getSize(name)));
+    byte[] bytes = readFile(name);
+    CaptureContext.Source source =
+        WithheldFiles.isWithheld(name)
+            ? CaptureContext.Source.RELEASED
+            : CaptureContext.Source.EARLIER_RUN;
     SegmentFile file = null;
     WireReader frame;
     while ((file == null || !file.complete)
         && (frame = Frames.openFrame(bytes, file == null ? 0 : file.getSize(), Integer.MAX_VALUE))
             != null) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
-      Entry entry = parseEntry(frame);
+      Entry entry = parseEntry(frame, source);
       if (file == null) {
         Header header = entry.header;
         boolean predecessorTruncated = previousToken == 0 && !filesBySequence.isEmpty();
@@ -164,7 +203,7 @@ final class Spool {
     return file == null || file.complete ? null : file;
   }
 
-  private Entry parseEntry(WireReader frame) {
+  private Entry parseEntry(WireReader frame, CaptureContext.Source source) {
     int version = frame.readUint8();
     if (version < 1 || version > FORMAT_VERSION) {
       throw new StorageFormatException(
@@ -180,18 +219,23 @@ final class Spool {
               + "\"");
     }
     long token = frame.readInt64();
+    CaptureContext legacyContext = new CaptureContext(source, receiptMatchId, 0);
     if (version == 1) {
       frame.readInt64(); // The capture time on the publisher's wall clock.
       return new Entry(
           new Header(token, 0, StreamFormat.BASIC),
-          new CaptureTime(MatchClock.UNKNOWN, MatchClock.UNKNOWN),
+          new CaptureTime(MatchClock.UNKNOWN, MatchClock.UNKNOWN, legacyContext),
           frame.readBoolean(),
           new CaptureChunk(OriginMessage.readLayers(frame)));
     }
     return new Entry(
         new Header(token, frame.readInt64(), StreamFormats.readFormat(frame)),
         new CaptureTime(
-            OriginMessage.readTime(frame), version == 2 ? MatchClock.UNKNOWN : frame.readInt64()),
+            OriginMessage.readTime(frame),
+            version == 2 ? MatchClock.UNKNOWN : frame.readInt64(),
+            version < 4
+                ? legacyContext
+                : new CaptureContext(source, frame.readInt64(), frame.readInt32())),
         frame.readBoolean(),
         OriginMessage.readChunk(frame));
   }
@@ -203,7 +247,7 @@ final class Spool {
         disk.getSize(RUN_FILE_NAME) == size
             ? Frames.openFrame(disk.readBytes(RUN_FILE_NAME, 0, size), 0, size)
             : null;
-    return frame == null || frame.readUint8() != FORMAT_VERSION ? null : frame.readInt64();
+    return frame == null || frame.readUint8() != RUN_FORMAT_VERSION ? null : frame.readInt64();
   }
 
   /** Returns false if the disk is full. */
@@ -215,7 +259,7 @@ final class Spool {
     disk.appendBytes(
         RUN_FILE_NAME,
         Frames.encodeFrame(
-            new WireWriter().writeInt8(FORMAT_VERSION).writeInt64(publisherId).toByteArray()));
+            new WireWriter().writeInt8(RUN_FORMAT_VERSION).writeInt64(publisherId).toByteArray()));
     return true;
   }
 
@@ -255,6 +299,8 @@ final class Spool {
     writer
         .writeInt64(entry.time.matchMs)
         .writeInt64(entry.time.localUs)
+        .writeInt64(entry.time.context.matchId())
+        .writeInt32(entry.time.context.committedIndex())
         .writeBoolean(entry.endOfFeed);
     byte[] frame = Frames.encodeFrame(OriginMessage.writeChunk(writer, entry.chunk).toByteArray());
     disk.appendBytes(file.name, frame);
@@ -329,12 +375,43 @@ final class Spool {
     if (frame == null) {
       throw new StorageFormatException("spool file " + file.name + " is damaged at byte " + offset);
     }
-    Entry entry = parseEntry(frame);
+    Entry entry = parseEntry(frame, file.getSource());
     return new Entry(file.header, entry.time, entry.endOfFeed, entry.chunk);
   }
 
   void removeOldestSegment() {
-    disk.deleteFile(filesBySequence.pollFirstEntry().getValue().name);
+    String name = filesBySequence.pollFirstEntry().getValue().name;
+    disk.deleteFile(name);
+    withheldNames.remove(name);
+  }
+
+  /** Returns whether the oldest segment was withheld before, or depends on one that is. */
+  boolean isOldestTiedToWithheldVideo() {
+    SegmentFile file = getOldestFile();
+    return file.getSource() == CaptureContext.Source.RELEASED
+        || (!file.keyFrame
+            && lastWithheldToken != 0
+            && file.header.previousToken == lastWithheldToken);
+  }
+
+  void withholdOldestSegment() {
+    SegmentFile file = filesBySequence.pollFirstEntry().getValue();
+    lastWithheldToken = file.header.token;
+    if (!WithheldFiles.isWithheld(file.name)) {
+      disk.renameFile(file.name, file.name + WithheldFiles.SUFFIX);
+      withheldNames.add(file.name + WithheldFiles.SUFFIX);
+    }
+  }
+
+  int getWithheldCount() {
+    return withheldNames.size();
+  }
+
+  /** Notices the withheld files that an operator has deleted. */
+  void recountWithheldSegments() {
+    if (!withheldNames.isEmpty()) {
+      withheldNames.retainAll(new HashSet<>(disk.listFiles()));
+    }
   }
 
   private SegmentFile getOldestFile() {

@@ -31,6 +31,7 @@ public final class MatchClock {
   private long lowerOffsetUs = Long.MIN_VALUE;
   private long errorUs;
   private long sampledAtUs;
+  private long sampledMs = UNKNOWN;
   private long floorUs = Long.MIN_VALUE;
   private int backwardStepCount;
 
@@ -43,6 +44,7 @@ public final class MatchClock {
     if (sampleErrorUs < 0) {
       return;
     }
+    sampledMs = matchUs / 1000;
     lowerOffsetUs = Math.min(Math.max(lowerOffsetUs, matchUs - receivedUs), matchUs - sentUs);
     if (!running || sampleErrorUs <= currentErrorUs) {
       setTime(receivedUs, receivedUs + sampleOffsetUs, sampleErrorUs);
@@ -84,6 +86,11 @@ public final class MatchClock {
     offsetUs = matchUs - nowUs;
     errorUs = newErrorUs;
     sampledAtUs = nowUs;
+  }
+
+  /** Returns the leader's reading in the latest sample, or {@link #UNKNOWN}. */
+  public long getSampledMs() {
+    return sampledMs;
   }
 
   public boolean isRunning() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A message between an origin replica and a publisher or an edge: version, type code, fields. */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are passed without copying and never compared.
 public sealed interface OriginMessage {
-  int VERSION = 4;
+  int VERSION = 5;
 
   /** A publisher has at most this many segments on their way to the log. */
   int MAX_WINDOW_SEGMENT_COUNT = 32;
@@ -53,12 +53,13 @@ public sealed interface OriginMessage {
               in.readInt64(),
               StreamFormats.readFormat(in),
               PublisherState.readFrom(in),
+              readTime(in),
               Capture.readFrom(in),
               in.readInt64(),
               in.readInt64(),
               in.readInt32(),
               new Title(in.readString(), in.readBoolean()),
-              in.readBoolean());
+              PublisherReport.readFrom(in));
       case 2 -> new ProbeReply(in.readInt32(), in.readInt64(), in.readInt64());
       case 3 ->
           new Chunk(
@@ -72,7 +73,7 @@ public sealed interface OriginMessage {
       case 4 ->
           new Acknowledgement(
               in.readInt64(), readRecord(in, Manifest.class), CommitReceipt.readFrom(in));
-      case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
+      case 5 -> new Refusal(in.readInt64(), Refusal.Action.readFrom(in), in.readString());
       case 6 ->
           new Subscription(
               Heartbeat.readFrom(in),
@@ -249,10 +250,11 @@ public sealed interface OriginMessage {
    *
    * @param publisherId random for each run of a publisher
    * @param format the format of the oldest unacknowledged segment, or else of the next one
+   * @param sampledMs the match time in the publisher's latest clock sample, or {@link
+   *     MatchClock#UNKNOWN}
    * @param oldest that segment's first chunk, or {@link Capture#NONE} if the publisher is idle
    * @param oldestSequence sequence number of that chunk
    * @param sentSequence sequence number of the next chunk that the publisher sends
-   * @param onBackup whether a backup input replaces the camera
    */
   record Probe(
       Heartbeat heartbeat,
@@ -260,20 +262,21 @@ public sealed interface OriginMessage {
       long publisherId,
       StreamFormat format,
       PublisherState state,
+      long sampledMs,
       Capture oldest,
       long oldestSequence,
       long sentSequence,
       int attempt,
       Title title,
-      boolean onBackup)
+      PublisherReport report)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat.writeTo(writer.writeInt8(1)).writeString(stream).writeInt64(publisherId);
       StreamFormats.writeFormat(writer, format).writeInt8(PublisherState.ALL.indexOf(state));
-      oldest.writeTo(writer).writeInt64(oldestSequence);
+      oldest.writeTo(writer.writeInt64(sampledMs)).writeInt64(oldestSequence);
       writer.writeInt64(sentSequence).writeInt32(attempt);
-      writer.writeString(title.text()).writeBoolean(title.replacing()).writeBoolean(onBackup);
+      report.writeTo(writer.writeString(title.text()).writeBoolean(title.replacing()));
     }
   }
 
@@ -287,24 +290,36 @@ public sealed interface OriginMessage {
    *     MatchClock#UNKNOWN}
    */
   record Capture(
-      long token, long previousToken, long recordedMs, long convertedMs, int durationMs) {
-    public static final Capture NONE = new Capture(0, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 0);
+      long token,
+      long previousToken,
+      long recordedMs,
+      long convertedMs,
+      int durationMs,
+      CaptureContext context) {
+    public static final Capture NONE =
+        new Capture(0, 0, MatchClock.UNKNOWN, MatchClock.UNKNOWN, 0, CaptureContext.NONE);
 
     static Capture readFrom(WireReader in) {
       return new Capture(
-          in.readInt64(), in.readInt64(), readTime(in), readTime(in), readDuration(in));
+          in.readInt64(),
+          in.readInt64(),
+          readTime(in),
+          readTime(in),
+          readDuration(in),
+          CaptureContext.readFrom(in));
     }
 
     WireWriter writeTo(WireWriter writer) {
       writer.writeInt64(token).writeInt64(previousToken);
-      return writer.writeInt64(recordedMs).writeInt64(convertedMs).writeInt32(durationMs);
+      return context.writeTo(
+          writer.writeInt64(recordedMs).writeInt64(convertedMs).writeInt32(durationMs));
     }
   }
 
   /** What a publisher has learned from leaders. The code is the index in {@link #ALL}. */
   enum PublisherState {
-    /** It has video, but cannot convert its capture times yet. */
-    UNSYNCHRONISED,
+    /** It has no video and expects none, so it only reports and does not claim the stream. */
+    IDLE,
     READY,
     /** A leader last answered that the stream has another publisher. */
     STANDBY;
@@ -375,11 +390,26 @@ public sealed interface OriginMessage {
     }
   }
 
-  /** Refuses a segment. The publisher retries unless the refusal is {@code permanent}. */
-  record Refusal(long segmentToken, boolean permanent, String reason) implements OriginMessage {
+  /** Refuses a segment. */
+  record Refusal(long segmentToken, Action action, String reason) implements OriginMessage {
+    /** What the publisher does with the segment. The code is the index in {@link #ALL}. */
+    public enum Action {
+      RETRY,
+      DISCARD,
+      /** Keeps it on disk until an operator publishes or discards it. */
+      WITHHOLD;
+
+      private static final List<Action> ALL = List.of(values());
+
+      static Action readFrom(WireReader in) {
+        return ALL.get(WireReader.checkRange("refusal action", in.readUint8(), 0, ALL.size() - 1));
+      }
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(5).writeInt64(segmentToken).writeBoolean(permanent).writeString(reason);
+      writer.writeInt8(5).writeInt64(segmentToken).writeInt8(Action.ALL.indexOf(action));
+      writer.writeString(reason);
     }
   }
 

@@ -69,7 +69,8 @@ final class LegacyEntries {
             Manifest.Encryption.NONE,
             List.of(
                 new SavedSegment.Rendition(Sha256.readFrom(in), Sha256.readFrom(in), generations)),
-            /* publisherId= */ 0);
+            /* publisherId= */ 0,
+            /* timeEstimated= */ false);
     return new MatchEntry(
         signedAtMs,
         new Change(token, segment),

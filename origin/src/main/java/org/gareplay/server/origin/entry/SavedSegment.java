@@ -18,6 +18,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param live false for a segment of an upload, which has no deadline
  * @param capturedAtMs match time of the end of capture
  * @param publisherId the run of the publisher that sent it, or 0 if there is none on record
+ * @param timeEstimated whether {@code capturedAtMs} is uncertain, and thus proves nothing
  */
 public record SavedSegment(
     int streamId,
@@ -30,7 +31,8 @@ public record SavedSegment(
     long capturedAtMs,
     Manifest.Encryption encryption,
     List<Rendition> renditions,
-    long publisherId) {
+    long publisherId,
+    boolean timeEstimated) {
   /** The hashes and generations of one rendition. */
   public record Rendition(Sha256 sha256, Sha256 keySha256, List<GenerationInfo> generations) {}
 
@@ -85,7 +87,8 @@ public record SavedSegment(
         in.readInt64(),
         entryVersion < 3 ? Manifest.Encryption.NONE : Manifest.Encryption.readFrom(in),
         renditions,
-        entryVersion < 4 ? 0 : in.readInt64());
+        entryVersion < 4 ? 0 : in.readInt64(),
+        entryVersion >= 5 && in.readBoolean());
   }
 
   void writeTo(WireWriter out) {
@@ -97,6 +100,6 @@ public record SavedSegment(
     out.writeInt32(slot.previousNumber()).writeInt64(slot.epochMs());
     out.writeBoolean(live).writeBoolean(keyFrame).writeBoolean(last);
     encryption.writeTo(out.writeInt16(durationMs).writeInt64(capturedAtMs));
-    out.writeInt64(publisherId);
+    out.writeInt64(publisherId).writeBoolean(timeEstimated);
   }
 }

@@ -28,6 +28,7 @@ import org.gareplay.server.origin.replica.OriginConfig;
 import org.gareplay.server.origin.replica.PeerMessageKind;
 import org.gareplay.server.origin.replica.ReadBarrier;
 import org.gareplay.server.origin.replica.Replica;
+import org.gareplay.server.origin.state.CaptureTime;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SegmentBuilder;
 import org.gareplay.server.replication.ReplicaContext;
@@ -196,7 +197,7 @@ public final class CommandService {
 
   /** A stream's removal waits until a new leader would have heard the stream's publisher. */
   private @Nullable QueuedRequest findNextRequest() {
-    boolean publishersKnown = time.getServedUs() > IngestService.PUBLISHER_TIMEOUT_US;
+    boolean publishersKnown = time.getServedUs() > PublisherArbiter.PUBLISHER_TIMEOUT_US;
     for (QueuedRequest queued : requests.values()) {
       if (publishersKnown || !(queued.request.command() instanceof Command.RemoveStream)) {
         return queued;
@@ -290,7 +291,11 @@ public final class CommandService {
     committingRequestId = requestId;
     SegmentBuilder.Result result =
         builder.finishSegment(
-            nowMs, nowMs, /* live= */ false, command.last(), /* publisherId= */ 0);
+            nowMs,
+            CaptureTime.createExact(nowMs),
+            /* live= */ false,
+            command.last(),
+            /* publisherId= */ 0);
     result.replicateContents(
         log, blob -> entries.proposeChange(new Change(requestId, result.segment()), blob));
   }

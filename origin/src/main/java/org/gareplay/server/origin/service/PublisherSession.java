@@ -47,8 +47,10 @@ final class PublisherSession {
   /** Whether the stream's creation or its change of format is being replicated. */
   boolean configuring;
 
-  /** A refused title is not submitted again, so it does not hold up the video. */
+  /** A refused title or rank is not submitted again, so it does not hold up the video. */
   boolean titleSubmitted;
+
+  boolean rankSubmitted;
 
   PublisherSession(String stream, long publisherId, Client client) {
     this.stream = stream;
@@ -87,9 +89,9 @@ final class PublisherSession {
     return Stream.of(published, replicating, waiting).flatMap(ArrayDeque::stream);
   }
 
-  /** Stalls the session until the publisher has discarded the segment. */
-  void rejectSegment(long token, String reason) {
-    rejection = new OriginMessage.Refusal(token, true, reason);
+  /** Stalls the session until the publisher has discarded or withheld the segment. */
+  void rejectSegment(OriginMessage.Refusal refusal) {
+    rejection = refusal;
     nextSequence = NO_SEQUENCE;
     builder = null;
   }

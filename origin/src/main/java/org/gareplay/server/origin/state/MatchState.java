@@ -51,6 +51,7 @@ public final class MatchState {
   private final Catalogue catalogue = new Catalogue();
   private final StreamHistory streamHistory = new StreamHistory();
   private final ClockJumps clockJumps = new ClockJumps();
+  private final DropDetector drops = new DropDetector(streamHistory, clockJumps);
   private final AccessState access = new AccessState();
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
@@ -76,14 +77,14 @@ public final class MatchState {
   }
 
   public void applyEntry(int logIndex, MatchEntry entry) {
-    clockJumps.applyEntry(lastEntryTimeMs, lastWallOffsetMs, entry);
+    clockJumps.applyEntry(logIndex, lastEntryTimeMs, lastWallOffsetMs, entry);
     lastEntryTimeMs = Math.max(lastEntryTimeMs, entry.timeMs());
     lastWallOffsetMs = entry.wallOffsetMs();
     Change change = entry.change();
     SignedRecord record = change.record();
     if (record != null) {
       if (record.getBody() instanceof Directory directory) {
-        applyDirectory(change.requestId(), record, directory);
+        applyDirectory(logIndex, change.requestId(), record, directory);
       } else if (record.getBody() instanceof ClipEntry clipEntry) {
         catalogue.addEntry(logIndex, clipEntry);
       } else {
@@ -104,12 +105,13 @@ public final class MatchState {
     }
   }
 
-  private void applyDirectory(long requestId, SignedRecord record, Directory directory) {
+  private void applyDirectory(
+      int logIndex, long requestId, SignedRecord record, Directory directory) {
     if (directoryRecord == null || directory.matchId() != getDirectory().matchId()) {
       signer.startMatch(record);
       signedManifests.clear();
       log.markRestoreApplied(requestId);
-      clockJumps.clearOutageEnds();
+      clockJumps.startIncarnation(logIndex, record.getSignedAtMs(), directory.matchId());
     }
     if (directoryRecord == null) {
       matchId = directory.matchId();
@@ -122,7 +124,7 @@ public final class MatchState {
     getDirectory().streams().stream()
         .filter(entry -> directory.findStream(entry.streamId()) == null)
         .forEach(catalogue::onStreamRemoved);
-    streamHistory.applyDirectory(getDirectory(), directory, record.getSignedAtMs());
+    streamHistory.applyDirectory(getDirectory(), directory, record.getSignedAtMs(), logIndex);
     directoryRecord = record;
     directory.streams().forEach(entry -> publicStreamIds.add(entry.streamId()));
   }
@@ -146,9 +148,15 @@ public final class MatchState {
   }
 
   private void applySegment(int logIndex, long token, SavedSegment segment) {
-    indexesByStreamId
-        .computeIfAbsent(segment.streamId(), id -> new SegmentIndex())
-        .addSegment(logIndex, token, segment);
+    SegmentIndex index =
+        indexesByStreamId.computeIfAbsent(segment.streamId(), id -> new SegmentIndex());
+    SavedSegment previous = index.getLatest();
+    Directory.Entry stream = getDirectory().findStream(segment.streamId());
+    // A fan's feed has arrival times instead of capture times, and its host reports its losses.
+    if (previous != null && stream != null && !isFanFeed(stream.name())) {
+      drops.applySegment(stream.name(), previous, segment, lastEntryTimeMs);
+    }
+    index.addSegment(logIndex, token, segment);
     segmentCount++;
     if (segment.live()) {
       unrecordedSegments.add(segment.getId());
@@ -252,6 +260,24 @@ public final class MatchState {
 
   private boolean isArchived(Directory.Entry former) {
     return !former.stopped() && !catalogue.isWithdrawnFeed(former.streamId());
+  }
+
+  public boolean isFanFeed(String stream) {
+    Clip clip = catalogue.findClip(stream);
+    return clip != null && clip.kind() == Clip.Kind.FAN_FEED;
+  }
+
+  /** Returns the index of the latest stream named {@code name}, or an empty one. */
+  public SegmentIndex getIndexByName(String name) {
+    Directory.Entry stream = getDirectory().findStream(name);
+    if (stream == null) {
+      stream = streamHistory.findFormerStream(name);
+    }
+    return stream == null ? new SegmentIndex() : getIndex(stream.streamId());
+  }
+
+  public DropDetector getDrops() {
+    return drops;
   }
 
   public ClockJumps getClockJumps() {

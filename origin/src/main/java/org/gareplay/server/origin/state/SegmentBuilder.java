@@ -138,13 +138,9 @@ public final class SegmentBuilder {
     }
   }
 
-  public SegmentSlot getSlot() {
-    return slot;
-  }
-
   /** Finishes the hashes, so it may be called only once. */
   public Result finishSegment(
-      long nowMs, long capturedAtMs, boolean live, boolean last, long publisherId) {
+      long nowMs, CaptureTime captured, boolean live, boolean last, long publisherId) {
     List<SavedSegment.Rendition> descriptions = new ArrayList<>();
     List<byte[]> contents = new ArrayList<>();
     for (RenditionBuilder rendition : renditions) {
@@ -164,10 +160,11 @@ public final class SegmentBuilder {
             keyFrame,
             last,
             durationMs,
-            capturedAtMs,
+            Math.min(nowMs, captured.isKnown() ? captured.endMs() : slot.getEndMs()),
             encryption,
             descriptions,
-            publisherId),
+            publisherId,
+            !captured.exact()),
         contents,
         byteCount);
   }

@@ -24,13 +24,19 @@ public final class StreamHistory {
   private final Map<Integer, Long> endedAtMsByStreamId = new HashMap<>();
   private final Set<Integer> titledStreamIds = new HashSet<>();
 
+  /** The streams that have ranked first, or were listed when an operator changed the order. */
+  private final Set<Integer> rankedStreamIds = new HashSet<>();
+
+  private record StopEnd(long timeMs, int logIndex) {}
+
   private final Map<String, Long> stoppedAtMsByName = new HashMap<>();
 
   /** For each name, the end of each past stop by its start. A removal covers all earlier time. */
-  private final Map<String, NavigableMap<Long, Long>> stopsByName = new HashMap<>();
+  private final Map<String, NavigableMap<Long, StopEnd>> stopsByName = new HashMap<>();
 
-  void applyDirectory(Directory previous, Directory next, long timeMs) {
-    updateStops(previous, next, timeMs);
+  void applyDirectory(Directory previous, Directory next, long timeMs, int logIndex) {
+    updateStops(previous, next, timeMs, logIndex);
+    updateRanks(previous, next);
     previous
         .streams()
         .forEach(entry -> formerStreamsByName.put(entry.name(), entry.withEnded(true)));
@@ -50,13 +56,21 @@ public final class StreamHistory {
     }
   }
 
-  private void updateStops(Directory previous, Directory next, long timeMs) {
+  private void updateRanks(Directory previous, Directory next) {
+    List<Integer> ids = next.streams().stream().map(Directory.Entry::streamId).toList();
+    List<Integer> previousRanks =
+        ids.stream().map(previous::getRank).filter(rank -> rank >= 0).toList();
+    boolean reordered = !previousRanks.equals(previousRanks.stream().sorted().toList());
+    ids.stream().limit(reordered ? ids.size() : 1).forEach(rankedStreamIds::add);
+  }
+
+  private void updateStops(Directory previous, Directory next, long timeMs, int logIndex) {
     for (Directory.Entry entry : listStoppedStreams(previous)) {
       boolean removed =
           next.removedId() == entry.streamId()
               || (entry.stopped() && next.findStream(entry.name()) == null);
       if (removed || !next.isStopped(entry.streamId())) {
-        NavigableMap<Long, Long> stops =
+        NavigableMap<Long, StopEnd> stops =
             stopsByName.computeIfAbsent(entry.name(), name -> new TreeMap<>());
         long startMs = Objects.requireNonNull(stoppedAtMsByName.remove(entry.name()));
         if (removed) {
@@ -65,7 +79,7 @@ public final class StreamHistory {
           formerStreamsByName.computeIfPresent(
               entry.name(), (name, former) -> former.withStopped(true));
         }
-        stops.put(startMs, timeMs);
+        stops.put(startMs, new StopEnd(timeMs, logIndex));
       }
     }
     listStoppedStreams(next).forEach(entry -> stoppedAtMsByName.putIfAbsent(entry.name(), timeMs));
@@ -82,9 +96,26 @@ public final class StreamHistory {
 
   /** Returns whether a stop that has ended overlaps {@code startMs} to {@code endMs}. */
   public boolean wasStopped(String name, long startMs, long endMs) {
-    NavigableMap<Long, Long> stops = stopsByName.get(name);
-    Map.Entry<Long, Long> stop = stops == null ? null : stops.lowerEntry(endMs);
-    return stop != null && stop.getValue() > startMs;
+    StopEnd stopEnd = findStopEnd(name, endMs);
+    return stopEnd != null && stopEnd.timeMs > startMs;
+  }
+
+  /** Returns whether a stop began before {@code endMs}, and ended after entry {@code logIndex}. */
+  public boolean wasStoppedAfterEntry(String name, int logIndex, long endMs) {
+    StopEnd stopEnd = findStopEnd(name, endMs);
+    return stopEnd != null && stopEnd.logIndex > logIndex;
+  }
+
+  /** Returns the end of the last past stop that began before {@code timeMs}. */
+  private @Nullable StopEnd findStopEnd(String name, long timeMs) {
+    NavigableMap<Long, StopEnd> stops = stopsByName.get(name);
+    Map.Entry<Long, StopEnd> stop = stops == null ? null : stops.lowerEntry(timeMs);
+    return stop == null ? null : stop.getValue();
+  }
+
+  /** Returns whether the stream has ranked first, or the order has changed since it was added. */
+  public boolean wasRanked(int streamId) {
+    return rankedStreamIds.contains(streamId);
   }
 
   public Directory.@Nullable Entry findFormerStream(String name) {

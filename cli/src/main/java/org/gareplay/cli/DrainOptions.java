@@ -1,0 +1,60 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.server.publisher.PublisherClient;
+import picocli.CommandLine.Option;
+
+/** The wait for a spool to be sent, and its outcome. */
+final class DrainOptions {
+  @Option(
+      names = "--drain-timeout-s",
+      paramLabel = "SECONDS",
+      defaultValue = "60",
+      description = "Time to wait for acknowledgements after the input ends (default: 60).")
+  private int timeoutSeconds;
+
+  Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  void checkOptions() {
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--drain-timeout-s must be at least 1");
+    }
+  }
+
+  /**
+   * Waits until the spool is sent.
+   *
+   * @param retryCommand the command that sends what is left after a timeout
+   * @throws IOException unless all its video was saved
+   */
+  void drainSpool(PublisherClient publisher, Path spool, String retryCommand) throws IOException {
+    if (!publisher.awaitDrained(getTimeout())) {
+      throw new IOException(
+          "the origin did not acknowledge all segments within %d s; they stay in %s for '%s'"
+              .formatted(timeoutSeconds, spool, retryCommand));
+    }
+    List<String> discards = new ArrayList<>();
+    publisher
+        .getDiscardCounts()
+        .forEach((reason, count) -> discards.add(count + " (" + reason + ")"));
+    List<String> problems = new ArrayList<>();
+    if (!discards.isEmpty()) {
+      problems.add("discarded segments: " + String.join(", ", discards));
+    }
+    if (publisher.getWithheldCount() > 0) {
+      publisher.awaitReported();
+      problems.add(
+          "%d segment(s) are withheld in %s for 'spool publish' or 'spool discard'"
+              .formatted(publisher.getWithheldCount(), spool));
+    }
+    if (!problems.isEmpty()) {
+      throw new IOException(String.join("; ", problems));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.gareplay.server.publisher.PublisherClient;
+import org.gareplay.server.publisher.WithheldFiles;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.VenueFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** The {@code spool} command. */
+@Command(
+    name = "spool",
+    description = {
+      "Publish or discard the segments that a publisher has withheld.",
+      "They may be video of a stop, of an earlier match, or older than the saved video."
+    })
+final class SpoolCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "publish",
+      description = {
+        "Append the withheld segments and the rest of the spool to the stream, which fans then see.",
+        "Stop the stream's publishers first. Prints one JSON line for each saved segment."
+      })
+  void publishSegments(
+      @Mixin DeploymentOptions deployment, @Mixin SpoolOptions spool, @Mixin DrainOptions drain)
+      throws IOException {
+    drain.checkOptions();
+    VenueFile venue = deployment.readVenue();
+    Path directory = findExistingDirectory(deployment, spool);
+    try (SegmentPrinter printer =
+            new SegmentPrinter(spool.getStream(), spec.commandLine().getOut());
+        PublisherClient publisher =
+            PublisherClient.startRelease(
+                venue, deployment.getKeys(), spool.getStream(), directory, printer::printSegment)) {
+      drain.drainSpool(publisher, directory, "spool publish");
+      warnUnlessReported(publisher.awaitReported());
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description = "Delete the withheld segments for good. The publisher may keep running.")
+  void discardSegments(@Mixin DeploymentOptions deployment, @Mixin SpoolOptions spool)
+      throws IOException {
+    VenueFile venue = deployment.readVenue();
+    String stream = spool.getStream();
+    Path directory = findExistingDirectory(deployment, spool);
+    int segmentCount = WithheldFiles.deleteFiles(directory);
+    spec.commandLine()
+        .getOut()
+        .println(
+            Json.MAPPER
+                .createObjectNode()
+                .put("spool", directory.toString())
+                .put("discarded_segments", segmentCount));
+    warnUnlessReported(
+        PublisherClient.reportNoneWithheld(venue, deployment.getKeys(), stream, directory));
+  }
+
+  private static Path findExistingDirectory(DeploymentOptions deployment, SpoolOptions spool)
+      throws IOException {
+    Path directory = spool.findDirectory(deployment);
+    if (!Files.isDirectory(directory)) {
+      throw new IOException("spool " + directory + " does not exist; pass --stream or --spool");
+    }
+    return directory;
+  }
+
+  private void warnUnlessReported(boolean reported) {
+    if (!reported) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "The origin did not answer: 'status' may list the segments until this spool is used again.");
+    }
+  }
+}

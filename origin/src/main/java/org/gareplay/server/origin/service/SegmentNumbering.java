@@ -1,0 +1,52 @@
+package org.gareplay.server.origin.service;
+
+import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.origin.entry.SavedSegment;
+import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.replica.MatchTimeService;
+import org.gareplay.server.origin.service.PublisherSession.CompleteSegment;
+import org.gareplay.server.origin.state.CaptureTime;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.origin.state.SegmentIndex;
+
+/** Numbers a stream's live segments by their capture times. */
+final class SegmentNumbering {
+  private final MatchState state;
+  private final MatchTimeService time;
+
+  SegmentNumbering(MatchState state, MatchTimeService time) {
+    this.state = state;
+    this.time = time;
+  }
+
+  /** Numbers the segment that starts with {@code message}. */
+  SegmentSlot chooseSlot(PublisherSession session, int streamId, OriginMessage.Chunk message) {
+    SegmentIndex index = state.getIndex(streamId);
+    CompleteSegment newest = session.getNewestSegment();
+    SavedSegment previous = newest == null ? index.getLatest() : newest.result().segment();
+    boolean keyFrame = message.chunk().keyFrame();
+    if (!keyFrame
+        && (previous == null
+            || message.capture().previousToken()
+                != (newest == null ? index.getToken(index.getCount() - 1) : newest.token()))) {
+      throw new IllegalArgumentException(
+          "segment has no key frame, and its predecessor was not saved");
+    }
+    int segmentMs = message.format().segmentMs();
+    CaptureTime captured = state.getClockJumps().findCaptureTime(message.capture());
+    boolean timed = captured.isKnown();
+    long nowMs = time.getNowMs();
+    long startMs =
+        (timed ? Math.min(captured.endMs(), nowMs) : nowMs) - message.chunk().getDurationMs();
+    if (previous == null) {
+      return SegmentSlot.startSchedule(0, -1, startMs, segmentMs);
+    }
+    // A camera resumes with a key frame, so a delay within a group of pictures is only jitter.
+    int toleranceMs = keyFrame ? 0 : state.getDirectory().playoutDelayMs() / 2;
+    SegmentSlot last = previous.slot();
+    SegmentSlot next = last.getNext(timed ? startMs : last.getEndMs(), toleranceMs, segmentMs);
+    return state.getClockJumps().hasOutageEnd(last.getEndMs(), next.getEndMs())
+        ? next.reserveSkippedNumbers(last)
+        : next;
+  }
+}

@@ -1,0 +1,37 @@
+package org.gareplay.server.publisher;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.gareplay.server.storage.Directories;
+
+/**
+ * The files of a spool's withheld segments. A publisher only counts them unless it releases them,
+ * so they may be deleted while it runs.
+ */
+public final class WithheldFiles {
+  static final String SUFFIX = ".withheld";
+  private static final Pattern FILE_NAME =
+      Pattern.compile(Spool.FILE_NAME.pattern() + Pattern.quote(SUFFIX));
+
+  private WithheldFiles() {}
+
+  static boolean isWithheld(String fileName) {
+    return FILE_NAME.matcher(fileName).matches();
+  }
+
+  /** Returns the number of deleted segments. */
+  public static int deleteFiles(Path spoolDirectory) throws IOException {
+    List<Path> files =
+        Directories.listEntries(spoolDirectory).stream()
+            .filter(file -> isWithheld(file.getFileName().toString()))
+            .toList();
+    for (Path file : files) {
+      Files.delete(file);
+    }
+    Directories.syncPath(spoolDirectory);
+    return files.size();
+  }
+}
