@@ -93,7 +93,7 @@ class DashboardActionTest extends DashboardFixture {
     String name = api.sendRequest("POST", "feeds", null).path("name").asText();
     var thumbnail = page.getByLabel("Preview");
     assertThat(thumbnail).hasAttribute("title", Pattern.compile("has no video yet"));
-    api.uploadFile("feeds/" + name + "/data", video);
+    api.uploadFile("feeds/" + name + "/data?offset=0", video);
     assertThat(thumbnail.locator("img")).not().hasJSProperty("naturalWidth", 0);
   }
 
@@ -157,7 +157,8 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(approveButton).isDisabled();
 
     new OriginApiClient(venue, keys)
-        .uploadFile("feeds/" + name + "/data", Files.write(directory.resolve("feed.mp4"), video));
+        .uploadFile(
+            "feeds/" + name + "/data?offset=0", Files.write(directory.resolve("feed.mp4"), video));
     assertThat(page.locator("#preview-status")).containsText("Live");
     assertThat(approveButton).isEnabled();
     assertThat(page.locator("#preview-status")).containsText("the camera has sent no video for");
@@ -255,7 +256,7 @@ class DashboardActionTest extends DashboardFixture {
     String name = requestApi("POST", "feeds").path("name").asText();
     page.click("#pending-clips button:text-is('Approve')");
     assertThat(page.locator("#published-clips li")).hasCount(1);
-    new OriginApiClient(venue, keys).uploadFile("feeds/" + name + "/data", video);
+    new OriginApiClient(venue, keys).uploadFile("feeds/" + name + "/data?offset=0", video);
     assertThat(page.locator("#streams small")).containsText(name);
     return name;
   }

@@ -184,20 +184,6 @@ public final class ApiRouter {
     addOperatorRoute(route, handler);
   }
 
-  /** Adds a route that needs the replica token. Its handler limits the size of the body itself. */
-  public void addReplicaRoute(String route, Handler handler) {
-    allowReplicaToken(route);
-    allowStreamedBody(route);
-    addFanRoute(
-        route,
-        context -> {
-          if (!hasStaffToken(context, replicaToken)) {
-            throw new ForbiddenResponse("this request needs the replica token");
-          }
-          handler.handle(context);
-        });
-  }
-
   /** Lets peers call {@code route} as the operator, if its parameter {@code name} is a feed's. */
   public void allowReplicaToken(String route) {
     peerRoutes.add(route);

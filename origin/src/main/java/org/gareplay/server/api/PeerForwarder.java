@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.net.URI;
@@ -17,7 +16,6 @@ import java.util.concurrent.TimeoutException;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.runtime.OriginReplica;
-import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -55,17 +53,6 @@ public final class PeerForwarder {
     copyResponse(
         sendRequest(peerId, context.method().name(), context.path() + query, authorization, body),
         context);
-  }
-
-  /** Returns the JSON of a successful request for {@code path} below {@code /api/v1/}. */
-  public JsonNode requestAsOperator(int peerId, String method, String path, byte[] body)
-      throws IOException, InterruptedException {
-    HttpResponse<byte[]> response =
-        sendRequest(peerId, method, "/api/v1/" + path, replicaAuthorization, body);
-    if (response.statusCode() != 200) {
-      throw new IOException("replica " + peerId + " answered with " + response.statusCode());
-    }
-    return Json.MAPPER.readTree(response.body());
   }
 
   private HttpResponse<byte[]> sendRequest(

@@ -84,6 +84,16 @@ public final class Requests {
     return text == null ? defaultValue : parseInteger(name, text, minimum, maximum);
   }
 
+  /** Without its offset, a repeated piece could not be told from the next one. */
+  public static int readOffset(Context context) {
+    String text = readQueryText(context, "offset");
+    if (text == null) {
+      throw new IllegalArgumentException(
+          "parameter \"offset\" is required: the number of bytes that precede the piece");
+    }
+    return parseInteger("offset", text, 0, Integer.MAX_VALUE);
+  }
+
   public static int parseInteger(String name, String text, int minimum, int maximum) {
     long value = text.matches("[0-9]{1,10}") ? Long.parseLong(text) : -1;
     if (value < minimum || value > maximum) {

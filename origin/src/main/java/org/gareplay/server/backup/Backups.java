@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
-import org.gareplay.server.fancamera.RecordingBackup;
+import org.gareplay.server.fancamera.LegacyRecordings;
 import org.gareplay.server.origin.state.StoredMatch;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, verifies and restores backups. A backup is a copy of one replica's log and segment
- * files, with the recordings of open fan feeds and a summary.
+ * files, with any {@link LegacyRecordings} and a summary.
  */
 public final class Backups {
   private static final String SUMMARY_FILE = "backup.json";
@@ -49,7 +49,7 @@ public final class Backups {
    * @param logSha256 reveals a truncated log, which a replica would accept as a torn write
    * @param partial whether acknowledged segments may be missing; false in a backup of 81c4eb3
    * @param lastEntryAt the wall-clock time up to which the backup is whole; null for older releases
-   * @param recordingBytes the size of the open fan feeds' recordings
+   * @param recordingBytes the size of the {@link LegacyRecordings}
    */
   public record Summary(
       int replicaId,
@@ -103,7 +103,7 @@ public final class Backups {
       }
       StoredMatch match = new StoredMatch(copy, signingKey);
       complete &= copySegmentFiles(match, dataDirectories, copy);
-      RecordingBackup.copyRecordings(match.getOpenFeedNames(), dataDirectories, copy);
+      LegacyRecordings.copyRecordings(match.getUnimportedFeedNames(), dataDirectories, copy);
       complete &= checkFeedMajority(match, dataDirectories);
       Summary summary = createSummary(match, copy, !complete);
       Files.writeString(
@@ -124,13 +124,13 @@ public final class Backups {
       try {
         completeById.merge(
             StoredLog.readConfig(new ReadOnlyDisk(directory)).replicaId(),
-            RecordingBackup.isComplete(directory),
+            LegacyRecordings.isComplete(directory),
             Boolean::logicalOr);
       } catch (StorageFormatException ignored) {
         // A directory whose replica is unknown does not count.
       }
     }
-    Set<String> feedNames = match.getOpenFeedNames();
+    Set<String> feedNames = match.getUnimportedFeedNames();
     int replicaCount = match.getConfig().replicaCount();
     boolean complete =
         feedNames.isEmpty()
@@ -201,7 +201,7 @@ public final class Backups {
   private Summary verifyContent(Path directory, Summary expected) throws IOException {
     StoredMatch match = openMatch(directory, expected);
     boolean complete = !locateSegmentFiles(match, List.of(directory)).contains(null);
-    long recordingBytes = RecordingBackup.countBytes(directory);
+    long recordingBytes = LegacyRecordings.countBytes(directory);
     if (recordingBytes != expected.recordingBytes() && !partialAllowed) {
       throw new StorageFormatException(
           "the recordings of fans' cameras have %d bytes, expected %d; --allow-partial accepts that"
@@ -222,7 +222,7 @@ public final class Backups {
       Path copy = createPrivateDirectory(staged.getPath());
       copyPrivateFile(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
       copySegmentFiles(match, List.of(backup), copy);
-      RecordingBackup.copyRecordings(match.getOpenFeedNames(), List.of(backup), copy);
+      LegacyRecordings.copyRecordings(match.getUnimportedFeedNames(), List.of(backup), copy);
       summary = verifyContent(copy, summary);
       DirectoryMarkers.writeRestoredMarker(copy);
       if (inPlace) {
@@ -265,7 +265,7 @@ public final class Backups {
         computeLogHash(directory),
         partial,
         Objects.toString(match.findLastEntryTime(), null),
-        RecordingBackup.countBytes(directory));
+        LegacyRecordings.countBytes(directory));
   }
 
   private static String formatMatchId(StoredMatch match) {

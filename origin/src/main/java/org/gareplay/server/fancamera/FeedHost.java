@@ -19,6 +19,7 @@ import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
@@ -40,7 +41,6 @@ final class FeedHost implements AutoCloseable {
   private static final int MAX_TRANSCODER_COUNT = 3;
 
   private final OriginReplica replica;
-  private final RecordingReplicator replicator;
   private final int replicaId;
 
   /** The latest recording of each feed. */
@@ -53,19 +53,22 @@ final class FeedHost implements AutoCloseable {
   private final List<Path> recoveredSpools;
 
   private final ScheduledExecutorService watchdog =
-      Executors.newScheduledThreadPool(2, new DefaultThreadFactory("feed-watchdog", true));
+      Executors.newScheduledThreadPool(3, new DefaultThreadFactory("feed-watchdog", true));
+
+  /** Used only by {@link #importLegacyRecordings}. */
+  private boolean legacyRecordingsImported;
 
   /** Used only by {@link #checkFeeds}. */
   private Map<Clip, Integer> orphanSecondsByClip = Map.of();
 
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their own failures.
-  FeedHost(OriginReplica replica, RecordingReplicator replicator) throws IOException {
-    this.replicator = replicator;
+  FeedHost(OriginReplica replica) throws IOException {
     this.replica = replica;
     replicaId = replica.getOptions().replicaId();
     recoveredSpools = new CopyOnWriteArrayList<>(FeedSpool.listDirectories(replica.getOptions()));
     watchdog.scheduleWithFixedDelay(this::checkFeeds, 1, 1, TimeUnit.SECONDS);
     watchdog.scheduleWithFixedDelay(this::saveRecoveredSpools, 0, 1, TimeUnit.SECONDS);
+    watchdog.scheduleWithFixedDelay(this::importLegacyRecordings, 0, 1, TimeUnit.SECONDS);
   }
 
   /**
@@ -86,8 +89,7 @@ final class FeedHost implements AutoCloseable {
    */
   @Nullable FanFeed endOrphan(Clip clip, String reason) throws IOException {
     if (clip.state() == Clip.State.PENDING) {
-      replica.executeCommand(
-          new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), reason)));
+      endFeed(clip.name(), clip.feed().hostId(), reason);
       return null;
     }
     FanFeed feed = addRecording(clip);
@@ -95,6 +97,24 @@ final class FeedHost implements AutoCloseable {
     feed.abort(reason);
     activateFeed(feed, /* resuming= */ true);
     return feed;
+  }
+
+  /**
+   * Has no effect unless {@code hostId} is the feed's host. The log adds any loss to the reason.
+   */
+  void endFeed(String name, int hostId, String reason) {
+    markPossibleLoss(name);
+    replica.executeCommand(new Command.EndFeed(name, new Clip.Feed(hostId, reason)));
+    logger.atInfo().addKeyValue("feed", name).addKeyValue("reason", reason).log("fan feed ended");
+  }
+
+  /** Only the replicas that were running know of lost disks, so the first of them records it. */
+  private void markPossibleLoss(String name) {
+    if (replica.queryMatch(match -> match.getRecordings().hasUnmarkedPossibleLoss(name))) {
+      replica.executeCommand(
+          new Command.ChangeRecording(
+              new RecordingChange.MarkPossibleLoss(name), Command.ChangeRecording.ANY_HOST));
+    }
   }
 
   private void becomeHost(FanFeed feed, Command command) {
@@ -128,7 +148,7 @@ final class FeedHost implements AutoCloseable {
     if (clip.phoneId() != Clip.OPERATOR) {
       SandboxPolicy.checkFanVideo();
     }
-    FanFeed feed = new FanFeed(replica, this, replicator, clip);
+    FanFeed feed = new FanFeed(replica, this, clip);
     recordings.add(feed);
     return feed;
   }
@@ -167,24 +187,29 @@ final class FeedHost implements AutoCloseable {
     return isHostedHere(name, List.of(clip)) && clip.isOpen();
   }
 
-  /** Returns the feed's stored recordings that no transcoder of this replica has, oldest first. */
-  List<StoredRecording> listAbandonedRecordings(String name) {
-    return listAbandonedRecordings().stream()
-        .filter(recording -> recording.getFeedName().equals(name))
-        .toList();
+  /** Returns whether a transcoder of this replica has the recording. */
+  boolean isTranscoding(long recordingId) {
+    return recordings.stream()
+        .anyMatch(feed -> feed.getRecordingId() == recordingId && !feed.isFinished());
   }
 
-  private synchronized List<StoredRecording> listAbandonedRecordings() {
-    List<StoredRecording> transcoded =
-        recordings.stream().filter(feed -> !feed.isFinished()).map(FanFeed::getRecording).toList();
-    return replicator.getStore().listRecordings().stream()
-        .filter(recording -> !transcoded.contains(recording))
-        .toList();
-  }
-
-  /** Returns whether video of the feed from before this replica's start is still unsaved. */
+  /** Returns whether video of the feed is still in a spool or a recording outside the log. */
   boolean isRecovering(String name) {
-    return recoveredSpools.stream().map(FeedSpool::getFeedName).anyMatch(name::equals);
+    return recoveredSpools.stream().map(FeedSpool::getFeedName).anyMatch(name::equals)
+        || replica.queryMatch(match -> match.getRecordings().awaitsImport(name));
+  }
+
+  private void importLegacyRecordings() {
+    try {
+      if (!legacyRecordingsImported) {
+        LegacyRecordings.importRecordings(replica);
+        legacyRecordingsImported = true;
+      }
+    } catch (CommandException unavailable) {
+      logger.debug("cannot import the recordings now: {}", unavailable.getMessage());
+    } catch (IOException | RuntimeException e) {
+      logger.atWarn().addKeyValue("reason", e.toString()).log("cannot import a feed's recording");
+    }
   }
 
   private void saveRecoveredSpools() {
@@ -222,8 +247,7 @@ final class FeedHost implements AutoCloseable {
     try {
       feeds.values().removeIf(FanFeed::isFinished);
       recordings.removeIf(FanFeed::isFinished);
-      List<StoredRecording> abandoned = listAbandonedRecordings();
-      if (recordings.isEmpty() && abandoned.isEmpty() && listOpenClips().isEmpty()) {
+      if (recordings.isEmpty() && listOpenClips().isEmpty()) {
         return;
       }
       // A feed that has started by now is in the list below, with its current host.
@@ -235,13 +259,10 @@ final class FeedHost implements AutoCloseable {
           .filter(feed -> !isHostedHere(feed.getName(), openClips))
           .forEach(FanFeed::release);
       endOrphans(available ? openClips : List.of());
-      for (StoredRecording recording : abandoned) {
-        if (available
-            && openClips.stream().noneMatch(clip -> clip.name().equals(recording.getFeedName()))) {
-          replicator.deleteLocally(recording);
-        }
+      if (available) {
+        openClips.forEach(clip -> markPossibleLoss(clip.name()));
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       logger.debug("cannot check the feeds now", e);
     }
   }
@@ -293,9 +314,7 @@ final class FeedHost implements AutoCloseable {
     try {
       endOrphan(clip, LOST_REASON);
     } catch (IOException noTranscoder) {
-      String reason = LOST_REASON + FanFeed.UNSAVED_SUFFIX;
-      replica.executeCommand(
-          new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), reason)));
+      endFeed(clip.name(), clip.feed().hostId(), LOST_REASON);
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 import org.gareplay.server.ingest.UploadCamera;
 
 /**
- * Writes the pieces of one recording to its file and its transcoder, each once and in order.
+ * Writes the pieces of one recording to its writer and its transcoder, each once and in order.
  * Thread-safe.
  */
 final class FeedInput {
@@ -31,28 +31,23 @@ final class FeedInput {
   private record Piece(long offset, int byteCount, long checksum) {}
 
   private final UploadCamera camera;
-  private final StoredRecording recording;
+  private final RecordingWriter writer;
   private final Set<Piece> writtenPieces = new LinkedHashSet<>();
   private long writtenBytes;
   private boolean writing;
   private boolean ended;
 
-  FeedInput(UploadCamera camera, StoredRecording recording) {
-    this.recording = recording;
+  FeedInput(UploadCamera camera, RecordingWriter writer) {
+    this.writer = writer;
     this.camera = camera;
   }
 
-  /**
-   * Blocks while the input is ahead of real time.
-   *
-   * @param offset the piece's position in the recording, or -1 for its end
-   */
-  Result appendPiece(int offset, byte[] bytes, boolean approved) throws IOException {
+  /** Blocks while the input is ahead of real time. */
+  Result appendPiece(int offset, byte[] bytes) throws IOException {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
-    Piece piece;
+    Piece piece = new Piece(offset, bytes.length, checksum.getValue());
     synchronized (this) {
-      piece = new Piece(offset < 0 ? writtenBytes : offset, bytes.length, checksum.getValue());
       if (ended || writing) {
         return ended ? Result.ENDED : Result.BUSY;
       }
@@ -65,8 +60,9 @@ final class FeedInput {
       writing = true;
     }
     try {
-      recording.writeBytes(piece.offset(), bytes, approved);
+      writer.commitFullPieces();
       camera.writeInput(bytes);
+      writer.addBytes(bytes);
       rememberPiece(piece);
       return Result.ACCEPTED;
     } finally {

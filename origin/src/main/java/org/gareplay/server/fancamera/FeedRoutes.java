@@ -44,8 +44,6 @@ public final class FeedRoutes implements AutoCloseable {
   private final OriginReplica replica;
   private final OriginOptions options;
   private final FeedHost host;
-  private final RecordingReplicator replicator;
-  private final RecordingRepair repair;
   private final PeerForwarder forwarder;
   private final PieceReader pieces = new PieceReader(Runtime.getRuntime().maxMemory());
   private final RateLimiter startLimiter = new RateLimiter("live feeds", 3, Duration.ofMinutes(5));
@@ -56,14 +54,7 @@ public final class FeedRoutes implements AutoCloseable {
     this.replica = replica;
     options = replica.getOptions();
     forwarder = new PeerForwarder(replica, List.of("Content-Type", "Retry-After", AGE_HEADER));
-    replicator = new RecordingReplicator(replica, forwarder);
-    host = new FeedHost(replica, replicator);
-    repair = new RecordingRepair(replicator);
-  }
-
-  /** See {@link RecordingRepair#findProblem}. */
-  public @Nullable String findRecordingProblem() {
-    return repair.findProblem();
+    host = new FeedHost(replica);
   }
 
   public void addRoutes(ApiRouter router) {
@@ -73,7 +64,6 @@ public final class FeedRoutes implements AutoCloseable {
     router.addFanRoute("DELETE feeds/{name}", routeToHost(this::endFeed));
     router.allowReplicaToken("POST feeds/{name}/data");
     router.allowReplicaToken("DELETE feeds/{name}");
-    replicator.addRoutes(router);
   }
 
   private void startFeed(Context context) throws IOException {
@@ -104,10 +94,10 @@ public final class FeedRoutes implements AutoCloseable {
   }
 
   private void appendPiece(Context context, byte[] piece) throws IOException {
-    int offset = Requests.readQueryInteger(context, "offset", 0, Integer.MAX_VALUE, -1);
     Clip clip = getOwnClip(context);
     String name = clip.name();
     FanFeed feed = getTranscoder(clip);
+    int offset = Requests.readOffset(context);
     FeedInput.Result result;
     try {
       result = feed.appendInput(offset, piece);
@@ -209,8 +199,8 @@ public final class FeedRoutes implements AutoCloseable {
             .formatted(cause, FeedHost.RESUME_TIMEOUT.toSeconds()));
   }
 
-  public FanFeed.RecentVideo getRecentVideo(Clip clip) {
-    FanFeed.RecentVideo video = getTranscoder(checkOpenFeed(clip)).getRecentVideo();
+  public FeedPreview.RecentVideo getRecentVideo(Clip clip) {
+    FeedPreview.RecentVideo video = getTranscoder(checkOpenFeed(clip)).getRecentVideo();
     if (video.segments().isEmpty()) {
       throw new NotFoundResponse("feed \"" + clip.name() + "\" has no video yet");
     }
@@ -251,8 +241,6 @@ public final class FeedRoutes implements AutoCloseable {
 
   @Override
   public void close() {
-    repair.close();
     host.close();
-    replicator.close();
   }
 }

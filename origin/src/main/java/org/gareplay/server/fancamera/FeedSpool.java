@@ -36,7 +36,6 @@ final class FeedSpool implements AutoCloseable {
   private final Path directory;
   private final PublisherClient publisher;
   private final AtomicLong savedMs = new AtomicLong();
-  private long addedMs;
   private boolean obsolete;
 
   /** Opens a directory of {@link #createDirectory} or {@link #listDirectories}. */
@@ -78,7 +77,6 @@ final class FeedSpool implements AutoCloseable {
 
   void addChunk(CaptureChunk chunk, long segmentToken, boolean endOfFeed, long ageMs) {
     publisher.setSegmentToken(segmentToken);
-    addedMs += chunk.getDurationMs();
     publisher.addChunk(chunk, endOfFeed, 1000 * ageMs);
   }
 
@@ -87,11 +85,6 @@ final class FeedSpool implements AutoCloseable {
    */
   void setConnected(boolean connected) {
     publisher.setUnreachableReplicas(connected ? Set.of() : Set.of(0, 1, 2));
-  }
-
-  /** Returns the duration of the added chunks that the origin has not acknowledged. */
-  long getUnsavedMs() {
-    return addedMs - savedMs.get();
   }
 
   /**

@@ -1,83 +1,106 @@
 package org.gareplay.server.fancamera;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.server.fancamera.StoredRecording.Checkpoint;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.ingest.UploadCamera;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.RecordingChange.Checkpoint;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.origin.state.StoredRecording;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transcodes a recording, and tracks the checkpoint from which another replica could continue. One
- * thread reads; any thread may get the checkpoint or close the camera.
+ * Transcodes a recording, and compares its segments with those that the log has saved. That gives
+ * the checkpoint from which another replica could continue, and the video that is lost. One thread
+ * reads; any thread may get the checkpoint or close the camera.
  */
 final class RecordingTranscoder {
+  /**
+   * The transcoded video that the log lacks.
+   *
+   * @param lastSegmentSaved whether no other transcoder could save more, because segments are saved
+   *     in order
+   */
+  record Loss(long durationMs, boolean lastSegmentSaved) {}
+
+  private record SegmentStart(long positionMs, long timestampUs) {}
+
   private final OriginReplica replica;
-  private final StoredRecording recording;
+  private final String feedName;
+  private final long recordingId;
   private final UploadCamera camera;
 
   /** The position at which the camera's output starts. */
   private final long startMs;
 
-  /** The starts of the segments that were not saved yet, as far as is known. */
-  private final Deque<Checkpoint> unsavedSegments = new ArrayDeque<>();
+  /** The segments from the checkpoint on, oldest first. */
+  private final List<SegmentStart> segments = new ArrayList<>();
 
-  private volatile Checkpoint checkpoint = new Checkpoint(0, StartPoint.FIRST_PICTURE);
+  private volatile Checkpoint checkpoint;
   private long positionMs;
   private long segmentStartMs;
   private boolean segmentOpen;
-  private boolean failed;
+  private @Nullable IOException failure;
 
   private RecordingTranscoder(
-      OriginReplica replica, StoredRecording recording, UploadCamera camera, long startMs) {
+      OriginReplica replica,
+      String feedName,
+      long recordingId,
+      UploadCamera camera,
+      Checkpoint checkpoint,
+      long startMs) {
     this.replica = replica;
-    this.recording = recording;
+    this.feedName = feedName;
+    this.recordingId = recordingId;
     this.camera = camera;
+    this.checkpoint = checkpoint;
     this.startMs = startMs;
     positionMs = startMs;
   }
 
   /** Transcodes the pieces that are written to {@link #getCamera}. */
-  static RecordingTranscoder startLive(OriginReplica replica, StoredRecording recording)
+  static RecordingTranscoder startLive(OriginReplica replica, String feedName, long recordingId)
       throws IOException {
-    return new RecordingTranscoder(replica, recording, UploadCamera.open(Clip.Feed.FORMAT), 0);
+    Checkpoint start = new Checkpoint(0, StartPoint.FIRST_PICTURE, 0);
+    UploadCamera camera = UploadCamera.open(Clip.Feed.FORMAT);
+    return new RecordingTranscoder(replica, feedName, recordingId, camera, start, 0);
   }
 
-  /** Transcodes the stored bytes that follow both {@code checkpoint} and the saved segments. */
+  /** Transcodes the part of {@code file} that follows the checkpoint and the saved segments. */
   static RecordingTranscoder startRecovery(
-      OriginReplica replica, StoredRecording recording, Checkpoint checkpoint) throws IOException {
-    long startMs = checkpoint.positionMs();
-    for (long savedMs; (savedMs = findSavedMs(replica, recording, startMs)) > 0; ) {
-      startMs += savedMs;
-    }
+      OriginReplica replica, StoredRecording recording, Path file) throws IOException {
+    Checkpoint checkpoint = Objects.requireNonNull(recording.checkpoint());
+    String feedName = recording.clipName();
+    long startMs =
+        replica.queryMatch(match -> findFirstUnsavedMs(match, recording, checkpoint.positionMs()));
     StartPoint start =
         new StartPoint(checkpoint.timestampUs(), 1000 * (startMs - checkpoint.positionMs()));
-    return new RecordingTranscoder(
-        replica,
-        recording,
-        UploadCamera.openFile(Clip.Feed.FORMAT, recording.getFile(), start),
-        startMs);
+    UploadCamera camera = UploadCamera.openFile(Clip.Feed.FORMAT, file, start);
+    return new RecordingTranscoder(replica, feedName, recording.id(), camera, checkpoint, startMs);
   }
 
   UploadCamera getCamera() {
     return camera;
   }
 
-  StoredRecording getRecording() {
-    return recording;
+  long getRecordingId() {
+    return recordingId;
   }
 
   Checkpoint getCheckpoint() {
     return checkpoint;
   }
 
-  boolean hasFailed() {
-    return failed;
+  /** Returns why the output ended before the input, or null. */
+  @Nullable IOException getFailure() {
+    return failure;
   }
 
   /** Returns the position at which the latest chunk ends. */
@@ -87,24 +110,25 @@ final class RecordingTranscoder {
 
   /** Returns the token of the latest chunk's segment. */
   long getSegmentToken() {
-    return recording.getSegmentToken(segmentStartMs);
+    return RecordingIds.getSegmentToken(recordingId, segmentStartMs);
   }
 
-  @Nullable CaptureChunk readChunk() throws IOException {
+  /** Returns null once the output has ended or {@linkplain #getFailure failed}. */
+  @Nullable CaptureChunk readChunk() {
     CaptureChunk chunk;
     try {
       chunk = camera.readChunk();
     } catch (IOException e) {
-      failed = true;
-      throw e;
+      failure = e;
+      return null;
     }
     if (chunk == null) {
       return null;
     }
     if (!segmentOpen) {
       segmentStartMs = positionMs;
-      unsavedSegments.add(createCheckpoint(positionMs));
-      passSavedSegments();
+      segments.add(createSegmentStart(positionMs));
+      advanceCheckpoint();
     }
     positionMs += chunk.getDurationMs();
     segmentOpen = !chunk.isEndOfSegment();
@@ -115,31 +139,71 @@ final class RecordingTranscoder {
    * Declares that the latest chunk's segment, which began before the approval, is not published.
    */
   void skipSegment() {
-    unsavedSegments.clear();
-    checkpoint = createCheckpoint(segmentStartMs + Clip.Feed.FORMAT.segmentMs());
+    segments.clear();
+    SegmentStart next = createSegmentStart(segmentStartMs + Clip.Feed.FORMAT.segmentMs());
+    checkpoint = new Checkpoint(next.positionMs(), next.timestampUs(), 0);
   }
 
-  private Checkpoint createCheckpoint(long atMs) {
-    return new Checkpoint(atMs, camera.getSourceTimestampUs(1000 * (atMs - startMs)));
+  /** Requires a current replica, and that no chunk still waits to be saved. */
+  Loss measureLoss() {
+    long lostMs = checkpoint.lostMs();
+    boolean lastSegmentSaved = true;
+    long[] savedMs = readSavedDurationsMs();
+    for (int index = 0; index < savedMs.length; index++) {
+      lostMs += Math.max(0, getDurationMs(index) - savedMs[index]);
+      lastSegmentSaved = getDurationMs(index) > 0 ? savedMs[index] > 0 : lastSegmentSaved;
+    }
+    return new Loss(lostMs, lastSegmentSaved);
   }
 
-  /** Segments are saved in order, so one that precedes a saved one is saved or discarded. */
-  private void passSavedSegments() {
+  private SegmentStart createSegmentStart(long atMs) {
+    return new SegmentStart(atMs, camera.getSourceTimestampUs(1000 * (atMs - startMs)));
+  }
+
+  /** Segments are saved in order, so one that precedes a saved one is saved or lost for good. */
+  private void advanceCheckpoint() {
+    long[] savedMs;
     try {
-      for (Checkpoint segment : unsavedSegments) {
-        if (findSavedMs(replica, recording, segment.positionMs()) > 0) {
-          checkpoint = segment;
-        }
-      }
+      savedMs = readSavedDurationsMs();
     } catch (CommandException catchingUp) {
       return;
     }
-    unsavedSegments.removeIf(segment -> segment.positionMs() <= checkpoint.positionMs());
+    long lostMs = checkpoint.lostMs();
+    for (int index = 0; index < savedMs.length; index++) {
+      if (savedMs[index] > 0) {
+        SegmentStart saved = segments.get(index);
+        checkpoint = new Checkpoint(saved.positionMs(), saved.timestampUs(), lostMs);
+      }
+      lostMs += Math.max(0, getDurationMs(index) - savedMs[index]);
+    }
+    segments.removeIf(segment -> segment.positionMs() < checkpoint.positionMs());
   }
 
-  private static long findSavedMs(OriginReplica replica, StoredRecording recording, long atMs) {
+  private long getDurationMs(int index) {
+    long endMs = index + 1 < segments.size() ? segments.get(index + 1).positionMs() : positionMs;
+    return endMs - segments.get(index).positionMs();
+  }
+
+  /** Returns what one state of the log has saved of each of {@link #segments}. */
+  private long[] readSavedDurationsMs() {
+    List<SegmentStart> starts = List.copyOf(segments);
     return replica.queryMatch(
         match ->
-            match.findSavedDurationMs(recording.getFeedName(), recording.getSegmentToken(atMs)));
+            starts.stream()
+                .mapToLong(start -> findSavedMs(match, feedName, recordingId, start.positionMs()))
+                .toArray());
+  }
+
+  private static long findSavedMs(MatchState match, String feedName, long recordingId, long atMs) {
+    return match.findSavedDurationMs(feedName, RecordingIds.getSegmentToken(recordingId, atMs));
+  }
+
+  private static long findFirstUnsavedMs(MatchState match, StoredRecording recording, long fromMs) {
+    long atMs = fromMs;
+    for (long savedMs;
+        (savedMs = findSavedMs(match, recording.clipName(), recording.id(), atMs)) > 0; ) {
+      atMs += savedMs;
+    }
+    return atMs;
   }
 }

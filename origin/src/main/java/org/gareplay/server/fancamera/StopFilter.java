@@ -19,7 +19,6 @@ final class StopFilter {
   private final String name;
   private long recordingStartMs = Long.MAX_VALUE;
   private long positionMs;
-  private long withheldMs;
   private boolean withholding;
   private boolean segmentOpen;
 
@@ -44,14 +43,9 @@ final class StopFilter {
       segmentOpen = !chunk.isEndOfSegment();
       return chunk;
     }
-    withheldMs += chunk.getDurationMs();
     withholding = !chunk.isEndOfSegment();
     CaptureChunk closing = segmentOpen ? Packager.createClosingChunk(chunk) : null;
     segmentOpen = false;
     return closing;
-  }
-
-  long getWithheldMs() {
-    return withheldMs;
   }
 }

@@ -274,11 +274,6 @@ public final class Origin {
     handleEvent(nowUs, () -> barrier.awaitCurrent(callback));
   }
 
-  /** See {@link ReplicatedLog#hasHeardAllPeers}. */
-  public boolean hasHeardAllPeers() {
-    return log.hasHeardAllPeers();
-  }
-
   /** Returns whether no majority has confirmed this replica's state for several seconds. */
   public boolean isLagging() {
     return barrier.isLagging();

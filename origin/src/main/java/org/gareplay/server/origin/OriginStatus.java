@@ -24,22 +24,4 @@ public record OriginStatus(
     long malformedMessageCount,
     long clockSkewMs,
     List<String> streamsOnBackup,
-    IngestStatus ingest) {
-
-  /** Returns this status for a replica that still has to copy data besides the log's. */
-  public OriginStatus withCopyingProblem(String description) {
-    return new OriginStatus(
-        replica.role() == ReplicaStatus.Role.FOLLOWER
-            ? replica.withRole(ReplicaStatus.Role.CATCHING_UP)
-            : replica,
-        description,
-        segmentCount,
-        clipCount,
-        keyIndex,
-        edgeCount,
-        malformedMessageCount,
-        clockSkewMs,
-        streamsOnBackup,
-        ingest);
-  }
-}
+    IngestStatus ingest) {}

@@ -64,7 +64,7 @@ public final class OriginServer implements AutoCloseable {
     new TicketRoutes(replica).addRoutes(router);
     addServerRoutes();
     registerMeters(http.getRegistry());
-    http.setHealthCheck(() -> getStatus().problem() == null);
+    http.setHealthCheck(() -> replica.getStatus().problem() == null);
     http.start();
   }
 
@@ -79,14 +79,8 @@ public final class OriginServer implements AutoCloseable {
     }
   }
 
-  private OriginStatus getStatus() {
-    OriginStatus status = replica.getStatus();
-    String problem = status.problem() == null ? feeds.findRecordingProblem() : null;
-    return problem == null ? status : status.withCopyingProblem(problem);
-  }
-
   private void addServerRoutes() {
-    router.addMonitorRoute("status", context -> context.json(getStatus()));
+    router.addMonitorRoute("status", context -> context.json(replica.getStatus()));
     router.addOperatorRoute(
         "POST keys/rotate",
         context -> {
@@ -127,13 +121,14 @@ public final class OriginServer implements AutoCloseable {
             "edges", OriginStatus::edgeCount);
     gauges.forEach(
         (name, value) ->
-            Gauge.builder("gareplay.origin." + name, () -> value.applyAsDouble(getStatus()))
+            Gauge.builder("gareplay.origin." + name, () -> value.applyAsDouble(replica.getStatus()))
                 .register(registry));
     FunctionCounter.builder(
             "gareplay.origin.segments", replica, source -> source.getStatus().segmentCount())
         .register(registry);
     Gauge.builder(
-            "gareplay.origin.withheld.segments", () -> getStatus().ingest().countWithheldSegments())
+            "gareplay.origin.withheld.segments",
+            () -> replica.getStatus().ingest().countWithheldSegments())
         .register(registry);
     FunctionCounter.builder(
             "gareplay.origin.dropped.video.seconds",

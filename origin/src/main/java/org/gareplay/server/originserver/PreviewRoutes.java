@@ -19,7 +19,7 @@ import org.gareplay.server.api.ClipRoutes;
 import org.gareplay.server.api.Requests;
 import org.gareplay.server.api.SegmentReader;
 import org.gareplay.server.api.StreamRoutes;
-import org.gareplay.server.fancamera.FanFeed;
+import org.gareplay.server.fancamera.FeedPreview;
 import org.gareplay.server.fancamera.FeedRoutes;
 import org.gareplay.server.ingest.Thumbnails;
 import org.gareplay.server.origin.entry.Clip;
@@ -128,7 +128,7 @@ final class PreviewRoutes {
           context, clip.content(), "true".equals(Requests.readQueryText(context, "trim_end")));
       return;
     }
-    FanFeed.RecentVideo video = feeds.getRecentVideo(clip);
+    FeedPreview.RecentVideo video = feeds.getRecentVideo(clip);
     Mp4Writer writer =
         startVideo(
             context.header(FeedRoutes.AGE_HEADER, Long.toString(video.getAgeMs())),

@@ -201,12 +201,6 @@ public final class OriginReplica implements AutoCloseable {
         .requireOk();
   }
 
-  /** Blocks; see {@link Origin#hasHeardAllPeers}. */
-  public boolean hasHeardAllPeers() {
-    return NodeRunner.<Boolean>awaitResult(
-        callOrigin((nowUs, result) -> result.complete(origin.hasHeardAllPeers())));
-  }
-
   /** Blocks; see {@link Origin#isLagging}. */
   public boolean isLagging() {
     return NodeRunner.<Boolean>awaitResult(

@@ -287,7 +287,8 @@ paths:
       parameters:
         - name: offset
           in: query
-          description: The piece's position in the stream. With it, a repeated piece is ignored, and one that does not fit the recording gets 412.
+          required: true
+          description: The piece's position in the stream. A repeated piece is ignored, and one that does not fit the recording gets 412.
           schema: {type: integer, minimum: 0}
       requestBody:
         required: true
@@ -304,40 +305,6 @@ paths:
       security: [adminToken: [], ticketToken: []]
       responses:
         "200": {$ref: "#/components/responses/Clip"}
-        default: {$ref: "#/components/responses/Error"}
-  /api/v1/feeds/{name}/copy:
-    parameters:
-      - $ref: "#/components/parameters/Name"
-      - {name: id, in: query, required: true, schema: {type: integer}}
-    post:
-      operationId: storeFeedCopy
-      summary: Only between replicas. Store up to 1 MiB of a recording, and the position up to which it is saved.
-      security: [replicaToken: []]
-      parameters:
-        - {name: offset, in: query, schema: {type: integer}}
-        - {name: position_ms, in: query, required: true, schema: {type: integer}}
-        - {name: timestamp_us, in: query, required: true, schema: {type: integer}}
-      requestBody:
-        content: {application/octet-stream: {schema: {type: string, format: binary}}}
-      responses:
-        "200": {description: The copy is durable up to its size_bytes.}
-        default: {$ref: "#/components/responses/Error"}
-    delete:
-      operationId: deleteFeedCopy
-      summary: Only between replicas. Delete the copy of a recording that is saved.
-      security: [replicaToken: []]
-      responses:
-        "200": {description: The copy is deleted.}
-        default: {$ref: "#/components/responses/Error"}
-  /api/v1/feeds/{name}/collect:
-    parameters: [$ref: "#/components/parameters/Name"]
-    post:
-      operationId: sendFeedCopies
-      summary: Only between replicas. Send this replica's copies of the feed's recordings to another.
-      security: [replicaToken: []]
-      parameters: [{name: replica, in: query, schema: {type: integer}}]
-      responses:
-        "200": {description: "That replica has stored them. `complete` is false if this one may have lost pieces."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
@@ -449,7 +416,6 @@ components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer, description: The content of admin.token.}
     monitorToken: {type: http, scheme: bearer, description: The content of monitor.token.}
-    replicaToken: {type: http, scheme: bearer, description: The content of replica.token.}
     ticketToken: {type: http, scheme: bearer, description: A fan's ticket token.}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

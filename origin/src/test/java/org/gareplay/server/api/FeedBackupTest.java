@@ -3,12 +3,15 @@ package org.gareplay.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
 import org.gareplay.server.backup.DirectoryRotation.Revocations;
+import org.gareplay.server.fancamera.FanFeed;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.Test;
@@ -50,17 +53,19 @@ class FeedBackupTest {
       origins.servers[summary.replicaId()].close();
       LoopbackOrigins.waitUntil(
           () -> origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode() != 503);
+      assertThat(origins.requestAsOperator(0, "GET clips/" + name).path("end_reason").asText())
+          .isEqualTo(FanFeed.STOPPED_REASON);
       assertThat(origins.requestAsOperator(0, "GET streams/" + name + "/segments").path("segments"))
           .hasSize(SEGMENT_COUNT);
 
-      assertThatThrownBy(
-              () ->
-                  backups.createBackup(
-                      List.of(directory.resolve("origin-" + summary.replicaId() + ".old"), backup),
-                      directory.resolve("single")))
-          .hasMessageContaining(name);
-      Directories.deleteRecursively(backup.resolve("gareplay-recordings"));
-      assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("recordings");
+      Path piece =
+          Directories.listEntries(backup).stream()
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow();
+      assertThat(Files.size(piece)).isGreaterThan(video.length);
+      Files.delete(piece);
+      assertThatThrownBy(() -> backups.verifyBackup(backup))
+          .hasMessageContaining(piece.getFileName().toString());
     }
   }
 }

@@ -26,10 +26,11 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.fancamera.FanFeed;
 import org.gareplay.server.fancamera.FeedRoutes;
-import org.gareplay.server.fancamera.StoredRecording;
+import org.gareplay.server.fancamera.RecordingIds;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
@@ -228,8 +229,8 @@ class FeedDurabilityTest {
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(2);
     origins.isolatedIds.clear();
     for (int id = 0; id < 3; id++) {
-      Path copies = origins.getDataDirectory(id).resolve("gareplay-recordings");
-      waitUntil(() -> Directories.isEmptyDirectory(copies));
+      Path dataDirectory = origins.getDataDirectory(id);
+      waitUntil(() -> listBlobFiles(dataDirectory).size() == 2);
     }
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isEqualTo(2);
   }
@@ -241,9 +242,7 @@ class FeedDurabilityTest {
         () -> origins.servers[0].getReplica().getStatus().replica().reachablePeerIds().size() == 1);
     waitUntil(() -> sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length * 3 / 8)) == 200);
     origins.servers[0].close();
-    for (String entry : List.of("gareplay-recordings", "gareplay-feeds")) {
-      Directories.deleteRecursively(origins.getDataDirectory(0).resolve(entry));
-    }
+    Directories.deleteRecursively(origins.getDataDirectory(0));
     origins.isolatedIds.clear();
     origins.startServer(0);
     for (int id = 0; id < 3; id++) {
@@ -286,14 +285,9 @@ class FeedDurabilityTest {
 
   @Test
   void shouldNotCountTheRecoveryOfABacklogTowardsTheFlushTimeout() throws Exception {
-    long id =
-        StoredRecording.createId(origins.servers[0].getReplica().getMatchTimeMs() - 90_000, 1);
-    String route =
-        "POST feeds/%s/copy?id=%s&position_ms=0&timestamp_us=%s"
-            .formatted(name, id, StartPoint.FIRST_PICTURE);
-    byte[] backlog = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4();
-    LoopbackOrigins.parseSuccess(
-        origins.sendRequest(0, origins.keys.readToken(Role.REPLICA), route, backlog));
+    storeRecording(
+        RecordingIds.createId(origins.servers[0].getReplica().getMatchTimeMs() - 90_000, 1),
+        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 8).toMp4());
     origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 8))).isEqualTo(200);
     FanFeed feed = Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name));
@@ -309,22 +303,18 @@ class FeedDurabilityTest {
     assertThat(countSavedSegments()).isEqualTo(9);
   }
 
-  /** The former host deletes a recording, as saved, after the new host has listed it. */
+  /** The former host finishes a recording after the new host has listed it. */
   @Test
   void shouldReportNoLossForACopyThatIsDeletedBeforeItsRecovery() throws Exception {
-    long id = StoredRecording.createId(origins.servers[0].getReplica().getMatchTimeMs(), 1);
-    String route = "feeds/%s/copy?id=%s&position_ms=%s&timestamp_us=" + StartPoint.FIRST_PICTURE;
-    String token = origins.keys.readToken(Role.REPLICA);
-    String savedRoute = route.formatted(name, id + 1, 2000);
-    for (String copy : List.of(route.formatted(name, id, 0), savedRoute)) {
-      LoopbackOrigins.parseSuccess(origins.sendRequest(0, token, "POST " + copy, VIDEO));
-    }
+    long id = RecordingIds.createId(origins.servers[0].getReplica().getMatchTimeMs() - 1, 1);
+    storeRecording(id, VIDEO);
+    storeRecording(id + 1, VIDEO);
     origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
     Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name))
         .abort(FanFeed.STOPPED_REASON);
     waitUntil(() -> countSavedSegments() > 0);
 
-    origins.requestJson(0, token, "DELETE " + savedRoute, "");
+    changeRecording(new RecordingChange.Finish(name, id + 1, 0, false), new byte[0]);
 
     waitUntil(() -> readClip().path("state").asText().equals("ended"));
     assertThat(readClip().path("end_reason").asText()).isEqualTo(FanFeed.STOPPED_REASON);
@@ -362,22 +352,27 @@ class FeedDurabilityTest {
             "GET clips/{name}/thumbnail",
             "GET clips/{name}/preview",
             "POST feeds/{name}/data",
-            "DELETE feeds/{name}",
-            "POST feeds/{name}/copy",
-            "DELETE feeds/{name}/copy",
-            "POST feeds/{name}/collect");
+            "DELETE feeds/{name}");
   }
 
-  @Test
-  void shouldLetOnlyReplicasChangeTheCopiesOfARecording() throws Exception {
-    for (String token : List.of(origins.adminToken, fan)) {
-      for (String route :
-          List.of(
-              "POST feeds/%s/copy?id=1", "DELETE feeds/%s/copy?id=1", "POST feeds/%s/collect")) {
-        assertThat(origins.sendRequest(0, token, route.formatted(name)).statusCode())
-            .isEqualTo(403);
-      }
-    }
+  private void storeRecording(long id, byte[] bytes) {
+    RecordingChange.Checkpoint start =
+        new RecordingChange.Checkpoint(0, StartPoint.FIRST_PICTURE, 0);
+    changeRecording(new RecordingChange.AddPiece(name, id, 0, bytes.length, start), bytes);
+  }
+
+  private void changeRecording(RecordingChange change, byte[] bytes) {
+    origins
+        .servers[0]
+        .getReplica()
+        .executeCommand(
+            new Command.ChangeRecording(change, Command.ChangeRecording.ANY_HOST, bytes));
+  }
+
+  private static List<Path> listBlobFiles(Path dataDirectory) throws IOException {
+    return Directories.listEntries(dataDirectory).stream()
+        .filter(file -> file.getFileName().toString().startsWith("segment-"))
+        .toList();
   }
 
   private void restartHostAndFeed() throws Exception {
@@ -413,9 +408,10 @@ class FeedDurabilityTest {
   void shouldHideItsRecordingFromOtherUsers() throws Exception {
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, 2000))).isEqualTo(200);
 
-    assertThat(Directories.listEntries(origins.getDataDirectory(0).resolve("gareplay-recordings")))
+    waitUntil(() -> !listBlobFiles(origins.getDataDirectory(0)).isEmpty());
+    assertThat(listBlobFiles(origins.getDataDirectory(0)))
         .map(file -> PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-        .containsExactly("rw-------", "rw-------");
+        .containsExactly("rw-------");
   }
 
   @Test

@@ -87,7 +87,7 @@ class FeedFailoverTest {
       origins.requestJson(0, fan, "POST feeds", "");
 
       HttpResponse<byte[]> response =
-          origins.sendRequest(0, fan, "POST feeds/" + name + "/data", VIDEO);
+          origins.sendRequest(0, fan, "POST feeds/" + name + "/data?offset=0", VIDEO);
       assertThat(response.statusCode()).isEqualTo(410);
       assertThat(response.body()).asString().contains("started another camera");
     }

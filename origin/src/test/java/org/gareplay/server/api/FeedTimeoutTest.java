@@ -24,7 +24,7 @@ class FeedTimeoutTest {
 
       HttpResponse<byte[]> response;
       do {
-        response = origins.sendRequest(0, fan, "POST feeds/" + name + "/data");
+        response = origins.sendRequest(0, fan, "POST feeds/" + name + "/data?offset=0");
       } while (response.statusCode() == 200);
       assertThat(response.statusCode()).isEqualTo(410);
       assertThat(response.body()).asString().contains("not approved within 3 minutes");
@@ -53,11 +53,11 @@ class FeedTimeoutTest {
         new ProcessBuilder(command.split(" ")).start().getInputStream().readAllBytes();
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       String fan = origins.issueTicket(1);
-      String route = "POST feeds/" + startFeed(origins, fan, Duration.ZERO) + "/data";
+      String route = "POST feeds/" + startFeed(origins, fan, Duration.ZERO) + "/data?offset=";
 
-      HttpResponse<byte[]> response = origins.sendRequest(0, fan, route, recording);
+      HttpResponse<byte[]> response = origins.sendRequest(0, fan, route + 0, recording);
       while (response.statusCode() == 200) {
-        response = origins.sendRequest(0, fan, route);
+        response = origins.sendRequest(0, fan, route + recording.length);
       }
 
       assertThat(response.statusCode()).isEqualTo(410);

@@ -242,10 +242,7 @@ class OriginServerTest {
     origins.requestAsOperator(2, "POST clips/" + name + "/approve");
     parseSuccess(
         origins.sendRequest(
-            0,
-            fan,
-            "POST feeds/" + name + "/data",
-            Arrays.copyOfRange(file, splitOffset, 2 * splitOffset)));
+            0, fan, request + splitOffset, Arrays.copyOfRange(file, splitOffset, 2 * splitOffset)));
     waitUntil(
         () ->
             origins

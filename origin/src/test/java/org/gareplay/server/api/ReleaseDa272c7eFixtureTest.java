@@ -1,6 +1,7 @@
 package org.gareplay.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
@@ -31,6 +32,22 @@ class ReleaseDa272c7eFixtureTest extends EncryptedReleaseFixtureSuite {
   void shouldReadTheReceiptOfAnEdge() throws Exception {
     ReceiptFile receipts = new ReceiptFile(new ReadOnlyDisk(directory.resolve("open-feed/edge-0")));
     assertThat(receipts.getLatest()).isNotEqualTo(CommitReceipt.NONE);
+  }
+
+  @Test
+  void shouldBackUpTheRecordingOfAnOpenFeedFromAMajority() throws Exception {
+    Path venue = directory.resolve("open-feed");
+    Backups backups = new Backups(new KeyDirectory(venue.resolve("keys")).readSigningKey());
+    List<Path> sources = List.of(venue.resolve("origin-0"), venue.resolve("origin-1"));
+    Path backup = venue.resolve("new-backup");
+
+    assertThatThrownBy(() -> backups.createBackup(sources.subList(0, 1), backup))
+        .hasMessageContaining(Files.readString(venue.resolve("feed-name")));
+    assertThat(backups.createBackup(sources, backup).recordingBytes())
+        .isPositive()
+        .isEqualTo(backups.verifyBackup(venue.resolve("backup")).recordingBytes());
+    Directories.deleteRecursively(backup.resolve("gareplay-recordings"));
+    assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("recordings");
   }
 
   @ParameterizedTest

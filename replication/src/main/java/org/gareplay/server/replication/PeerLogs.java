@@ -12,6 +12,7 @@ final class PeerLogs {
   private final LogStore store;
   private final PeerMonitor monitor;
   private final Map<Integer, Peer> peers;
+  private long lastIndexAtMajorityLoss;
 
   PeerLogs(ReplicaContext context, LogStore store, PeerMonitor monitor, Map<Integer, Peer> peers) {
     this.context = context;
@@ -58,6 +59,27 @@ final class PeerLogs {
                 damage.isCommitCoveredBy(position)
                     && (!majorityLostData || position.isAtLeast(damage.end())));
     return List.copyOf(damages.keySet());
+  }
+
+  /** Empty logs beside a restored one lost nothing: a backup is whole, or accepted as partial. */
+  void detectMajorityLoss() {
+    int untrustedCount = store.isTrusted() ? 0 : 1;
+    long lastIndex = store.getLastPosition().index();
+    for (Peer peer : peers.values()) {
+      if (peer.status == null || peer.hasFlag(Flag.RESTORED)) {
+        return;
+      }
+      untrustedCount += peer.hasFlag(Flag.TRUSTED) ? 0 : 1;
+      lastIndex = Math.max(lastIndex, peer.status.position().index());
+    }
+    if (untrustedCount > 1) {
+      lastIndexAtMajorityLoss = Math.max(lastIndexAtMajorityLoss, lastIndex);
+    }
+  }
+
+  /** Returns the end of the longest log while a majority had none that it could trust, or 0. */
+  long getLastIndexAtMajorityLoss() {
+    return lastIndexAtMajorityLoss;
   }
 
   /** Returns the end of the newest log among this replica and its reachable peers. */

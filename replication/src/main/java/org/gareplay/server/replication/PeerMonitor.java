@@ -198,6 +198,9 @@ final class PeerMonitor {
       peer.witnessedBytes = status.durableBytes();
     }
     checkOwnLogSize(replicaId, status.witnessedBytes());
+    if (restoreId == 0) {
+      logs.detectMajorityLoss();
+    }
   }
 
   private void updateForeign(int replicaId, Peer peer, PeerStatus status) {
@@ -389,11 +392,6 @@ final class PeerMonitor {
   /** Returns the peers that have not reported their log end since this replica started. */
   List<Integer> listUnansweredPeerIds() {
     return peers.keySet().stream().filter(id -> getPeer(id).position == null).toList();
-  }
-
-  /** Returns whether each peer has sent its status since this replica started. */
-  boolean hasHeardAllPeers() {
-    return peers.values().stream().allMatch(peer -> peer.status != null);
   }
 
   /** Returns the peers that this replica ignores, or that ignore it, because of their matches. */

@@ -25,17 +25,4 @@ public record ReplicaStatus(
     FOLLOWER,
     LEADER
   }
-
-  public ReplicaStatus withRole(Role newRole) {
-    return new ReplicaStatus(
-        replicaId,
-        newRole,
-        leaderId,
-        term,
-        appliedIndex,
-        reachablePeerIds,
-        missingFileCount,
-        freeBytes,
-        lastSyncUs);
-  }
 }

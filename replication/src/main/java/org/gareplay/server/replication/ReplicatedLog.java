@@ -263,9 +263,16 @@ public final class ReplicatedLog {
     return !peers.listRetiringPeerIds().isEmpty();
   }
 
-  /** See {@link PeerMonitor#hasHeardAllPeers}. */
-  public boolean hasHeardAllPeers() {
-    return peers.hasHeardAllPeers();
+  /**
+   * Returns whether this replica has seen a majority lose its logs at a time when {@code index}
+   * existed. Later entries that they had committed may then be gone without a trace.
+   */
+  public boolean mayLackEntriesAfter(int index) {
+    return index <= peers.getLogs().getLastIndexAtMajorityLoss();
+  }
+
+  public int getReplicaCount() {
+    return context.getConfig().replicaCount();
   }
 
   LogStore getStore() {

@@ -6,21 +6,21 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one log entry changes: a signed record, a clip, both, a segment, or nothing; and who may
- * watch.
+ * What one log entry changes: a signed record, a clip, both, a segment, a recording, or nothing;
+ * and who may watch.
  *
  * @param requestId idempotency key: a command's id or a segment's token
  * @param privateKey the new key if {@code record} is a key rotation, otherwise empty
  */
-@SuppressWarnings("ArrayRecordComponent")
-public // The array keeps the key out of toString.
-record Change(
+@SuppressWarnings("ArrayRecordComponent") // The array keeps the key out of toString.
+public record Change(
     long requestId,
     @Nullable SignedRecord record,
     @Nullable Clip clip,
     byte[] privateKey,
     @Nullable SavedSegment segment,
-    @Nullable AccessChange access) {
+    @Nullable AccessChange access,
+    @Nullable RecordingChange recording) {
   public static final Change NONE = new Change(0, null, null);
 
   public Change(long requestId, @Nullable SignedRecord record, @Nullable Clip clip) {
@@ -33,7 +33,7 @@ record Change(
       @Nullable Clip clip,
       byte[] privateKey,
       @Nullable SavedSegment segment) {
-    this(requestId, record, clip, privateKey, segment, null);
+    this(requestId, record, clip, privateKey, segment, null, null);
   }
 
   public Change(long requestId, SavedSegment segment) {
@@ -41,7 +41,11 @@ record Change(
   }
 
   public Change withAccess(@Nullable AccessChange newAccess) {
-    return new Change(requestId, record, clip, privateKey, segment, newAccess);
+    return new Change(requestId, record, clip, privateKey, segment, newAccess, recording);
+  }
+
+  public Change withRecording(@Nullable RecordingChange newRecording) {
+    return new Change(requestId, record, clip, privateKey, segment, access, newRecording);
   }
 
   /** Returns whether a client asked for this change. The leader's own have even request ids. */
@@ -50,13 +54,18 @@ record Change(
   }
 
   static Change readFrom(WireReader in, int entryVersion) {
-    return new Change(
-        in.readInt64(),
-        in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
-        in.readBoolean() ? readClip(in, entryVersion) : null,
-        in.readBlob(),
-        in.readBoolean() ? SavedSegment.readFrom(in, entryVersion) : null,
-        entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in, entryVersion) : null);
+    Change change =
+        new Change(
+            in.readInt64(),
+            in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
+            in.readBoolean() ? readClip(in, entryVersion) : null,
+            in.readBlob(),
+            in.readBoolean() ? SavedSegment.readFrom(in, entryVersion) : null,
+            entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in, entryVersion) : null,
+            entryVersion >= 5 && in.readBoolean() ? RecordingChange.readFrom(in) : null);
+    return entryVersion < 5 && change.clip != null && change.clip.isApprovedFeed()
+        ? change.withRecording(new RecordingChange.AwaitImport(change.clip.name()))
+        : change;
   }
 
   private static Clip readClip(WireReader in, int entryVersion) {
@@ -79,6 +88,10 @@ record Change(
     writer.writeBoolean(access != null);
     if (access != null) {
       access.writeTo(writer);
+    }
+    writer.writeBoolean(recording != null);
+    if (recording != null) {
+      recording.writeTo(writer);
     }
   }
 }

@@ -21,6 +21,11 @@ public sealed interface Command {
   /** Writes the type code and the fields. */
   void writeTo(WireWriter writer);
 
+  /** Returns whether the command carries video. */
+  default boolean hasBlob() {
+    return false;
+  }
+
   static Command readFrom(WireReader in) {
     int typeCode = in.readUint8();
     return switch (typeCode) {
@@ -51,6 +56,7 @@ public sealed interface Command {
       case 15 -> new SetStreamTitle(in.readString(), in.readString());
       case 16 -> new MoveFeed(in.readString(), in.readInt8());
       case 17 -> new EndFeed(in.readString(), Clip.Feed.readFrom(in));
+      case 25 -> new ChangeRecording(RecordingChange.readFrom(in), in.readInt8(), in.readBlob());
       case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
@@ -209,6 +215,35 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Changes a recording, unless its feed has a different host than {@code hostId} by now.
+   *
+   * @param bytes the content of an added piece
+   */
+  record ChangeRecording(RecordingChange change, int hostId, byte[] bytes) implements Command {
+    public static final int ANY_HOST = -1;
+
+    public ChangeRecording {
+      int byteCount = change instanceof RecordingChange.AddPiece piece ? piece.byteCount() : 0;
+      WireReader.checkRange("piece size", bytes.length, byteCount, byteCount);
+    }
+
+    public ChangeRecording(RecordingChange change, int hostId) {
+      this(change, hostId, new byte[0]);
+    }
+
+    @Override
+    public boolean hasBlob() {
+      return bytes.length > 0;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      change.writeTo(writer.writeInt8(25));
+      writer.writeInt8(hostId).writeBlob(bytes);
+    }
+  }
+
   /** Stores one whole segment of an upload. */
   record StoreSegment(SegmentId segment, boolean last, StreamFormat format, CaptureChunk chunk)
       implements Command {
@@ -216,6 +251,11 @@ public sealed interface Command {
       if (!chunk.isEndOfSegment()) {
         throw new IllegalArgumentException("chunk of " + segment + " is not a whole segment");
       }
+    }
+
+    @Override
+    public boolean hasBlob() {
+      return true;
     }
 
     @Override

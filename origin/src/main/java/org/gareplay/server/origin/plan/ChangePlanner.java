@@ -126,7 +126,7 @@ public final class ChangePlanner {
   private Clip endFeed(Command.EndFeed command) {
     Clip clip = catalogue.getClip(command.name());
     return clip.isOpen() && clip.feed().hostId() == command.feed().hostId()
-        ? clip.withState(Clip.State.ENDED).withFeed(command.feed())
+        ? state.getRecordings().createEndedFeed(clip, command.feed().endReason())
         : clip;
   }
 

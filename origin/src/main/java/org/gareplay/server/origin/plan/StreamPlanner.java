@@ -128,8 +128,7 @@ public final class StreamPlanner {
         requestId,
         removeStream(entry),
         feed != null && feed.isOpen()
-            ? feed.withState(Clip.State.ENDED)
-                .withFeed(new Clip.Feed(feed.feed().hostId(), "an operator ended the camera"))
+            ? state.getRecordings().createEndedFeed(feed, "an operator ended the camera")
             : null);
   }
 

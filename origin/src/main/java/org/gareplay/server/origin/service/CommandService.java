@@ -1,8 +1,10 @@
 package org.gareplay.server.origin.service;
 
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -17,10 +19,12 @@ import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandRequest;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.CommandResult.Status;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.origin.entry.SegmentSlot;
 import org.gareplay.server.origin.plan.AccessPlanner;
 import org.gareplay.server.origin.plan.ChangePlanner;
 import org.gareplay.server.origin.plan.MaintenancePlanner;
+import org.gareplay.server.origin.plan.RecordingPlanner;
 import org.gareplay.server.origin.plan.StreamPlanner;
 import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.replica.MatchTimeService;
@@ -55,6 +59,7 @@ public final class CommandService {
   private final ChangePlanner planner;
   private final MaintenancePlanner maintenance;
   private final AccessPlanner access;
+  private final RecordingPlanner recordings;
   private final CommandSubmitter submitter;
   private final ReplyCache replies = new ReplyCache();
   private final Map<Long, QueuedRequest> requests = new LinkedHashMap<>();
@@ -80,6 +85,7 @@ public final class CommandService {
     planner = new ChangePlanner(state, time, streams);
     maintenance = new MaintenancePlanner(state, time, streams, planner, hasPublisher);
     access = new AccessPlanner(replica, time);
+    recordings = new RecordingPlanner(state);
     int replicaId = config.replicaId();
     submitter =
         new CommandSubmitter(replica, barrier, sessionId, request -> onRequest(replicaId, request));
@@ -195,15 +201,21 @@ public final class CommandService {
     }
   }
 
-  /** A stream's removal waits until a new leader would have heard the stream's publisher. */
+  /**
+   * Commands with video yield to all others. A stream's removal waits until a new leader would have
+   * heard the stream's publisher.
+   */
   private @Nullable QueuedRequest findNextRequest() {
     boolean publishersKnown = time.getServedUs() > PublisherArbiter.PUBLISHER_TIMEOUT_US;
+    QueuedRequest firstWithBlob = null;
     for (QueuedRequest queued : requests.values()) {
-      if (publishersKnown || !(queued.request.command() instanceof Command.RemoveStream)) {
+      if (queued.request.command().hasBlob()) {
+        firstWithBlob = firstWithBlob == null ? queued : firstWithBlob;
+      } else if (publishersKnown || !(queued.request.command() instanceof Command.RemoveStream)) {
         return queued;
       }
     }
-    return null;
+    return firstWithBlob;
   }
 
   private void executeRequest(int replicaId, CommandRequest request) {
@@ -236,6 +248,9 @@ public final class CommandService {
       storeSegment(requestId, store);
       return null;
     }
+    if (command instanceof Command.ChangeRecording recording) {
+      return changeRecording(requestId, recording);
+    }
     Change change =
         command instanceof Command.TicketCommand tickets
             ? new Change(requestId, null, null).withAccess(access.planChange(tickets))
@@ -249,6 +264,28 @@ public final class CommandService {
     }
     checkSpace(/* withBlob= */ false);
     proposeChange(change);
+    return null;
+  }
+
+  private @Nullable CommandResult changeRecording(long requestId, Command.ChangeRecording command) {
+    RecordingChange planned = recordings.planChange(command);
+    if (planned == null) {
+      return new CommandResult(Status.OK, "");
+    }
+    Change change = new Change(requestId, null, null).withRecording(planned);
+    int byteCount = planned instanceof RecordingChange.AddPiece piece ? piece.byteCount() : 0;
+    checkSpace(/* withBlob= */ byteCount > 0);
+    if (byteCount == 0) {
+      proposeChange(change);
+    } else {
+      committingRequestId = requestId;
+      byte[] bytes = command.bytes();
+      // Equal pieces need files of their own, because they are deleted separately.
+      log.replicateBlob(
+          requestId + byteCount,
+          List.of(Arrays.copyOfRange(bytes, bytes.length - byteCount, bytes.length)),
+          blob -> entries.proposeChange(change, blob));
+    }
     return null;
   }
 

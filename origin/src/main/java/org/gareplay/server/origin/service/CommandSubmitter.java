@@ -152,9 +152,9 @@ final class CommandSubmitter {
     }
   }
 
-  /** On a slow link, copies of an upload's segment would grow the queue without limit. */
+  /** On a slow link, copies of a command's video would grow the queue without limit. */
   private boolean isRetryDue(Submission submission, int leaderId) {
-    if (submission.command instanceof Command.StoreSegment && host.hasQueuedData(leaderId)) {
+    if (submission.command.hasBlob() && host.hasQueuedData(leaderId)) {
       submission.retryUs = context.getNowUs() + RETRY_INTERVAL_US;
     }
     return context.getNowUs() >= submission.retryUs;

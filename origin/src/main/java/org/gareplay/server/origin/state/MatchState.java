@@ -53,6 +53,7 @@ public final class MatchState {
   private final ClockJumps clockJumps = new ClockJumps();
   private final DropDetector drops = new DropDetector(streamHistory, clockJumps);
   private final AccessState access = new AccessState();
+  private final Recordings recordings;
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
   /** Live streams and published uploads. Other uploads never leave the origin. */
@@ -74,6 +75,7 @@ public final class MatchState {
   public MatchState(ReplicatedLog log, Signer signer) {
     this.log = log;
     this.signer = signer;
+    recordings = new Recordings(log);
   }
 
   public void applyEntry(int logIndex, MatchEntry entry) {
@@ -93,7 +95,11 @@ public final class MatchState {
     }
     access.applyEntry(logIndex, entry, matchId);
     if (change.clip() != null) {
+      recordings.applyClip(logIndex, catalogue.findClip(change.clip().name()), change.clip());
       applyClip(change.clip());
+    }
+    if (change.recording() != null) {
+      recordings.applyChange(logIndex, change.recording());
     }
     if (change.segment() != null) {
       applySegment(logIndex, change.requestId(), change.segment());
@@ -298,6 +304,10 @@ public final class MatchState {
 
   public Catalogue getCatalogue() {
     return catalogue;
+  }
+
+  public Recordings getRecordings() {
+    return recordings;
   }
 
   public AccessState getAccess() {

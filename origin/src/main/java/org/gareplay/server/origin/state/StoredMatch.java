@@ -32,7 +32,7 @@ public final class StoredMatch {
   private final long matchId;
   private final int segmentCount;
   private final @Nullable Instant lastEntryTime;
-  private final Set<String> openFeedNames;
+  private final Set<String> unimportedFeedNames;
   private final List<BlobId> blobs;
 
   /** Applies the whole log, which must have been signed with {@code signingKey}. */
@@ -63,9 +63,10 @@ public final class StoredMatch {
         state.getLastWallOffsetMs() == MatchEntry.UNKNOWN_WALL_OFFSET_MS
             ? null
             : Instant.ofEpochMilli(state.getLastEntryTimeMs() + state.getLastWallOffsetMs());
-    openFeedNames =
+    unimportedFeedNames =
         state.getCatalogue().listClips(Clip::isApprovedFeed).stream()
             .map(Clip::name)
+            .filter(name -> state.getRecordings().awaitsImport(name))
             .collect(Collectors.toCollection(TreeSet::new));
     blobs =
         stored.blobs().stream()
@@ -116,9 +117,9 @@ public final class StoredMatch {
     return segmentCount;
   }
 
-  /** Returns the names of the approved fan feeds that have not ended. */
-  public Set<String> getOpenFeedNames() {
-    return openFeedNames;
+  /** Returns the names of the open fan feeds with pieces outside the log. */
+  public Set<String> getUnimportedFeedNames() {
+    return unimportedFeedNames;
   }
 
   /** Returns whether a client has proved that the log lacks acknowledged changes. */

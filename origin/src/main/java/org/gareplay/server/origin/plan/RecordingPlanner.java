@@ -1,0 +1,76 @@
+package org.gareplay.server.origin.plan;
+
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.CommandResult.Status;
+import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
+import org.gareplay.server.origin.entry.RecordingChange.Checkpoint;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.origin.state.Recordings;
+import org.gareplay.server.origin.state.StoredRecording;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the commands that change recordings. Bytes that the log holds are never replaced. */
+public final class RecordingPlanner {
+  private final MatchState state;
+  private final Recordings recordings;
+
+  public RecordingPlanner(MatchState state) {
+    this.state = state;
+    recordings = state.getRecordings();
+  }
+
+  /**
+   * Returns null if the command has no effect. The blob of a returned piece is the end of the
+   * command's bytes.
+   *
+   * @throws CommandException if the command is refused
+   */
+  public @Nullable RecordingChange planChange(Command.ChangeRecording command) {
+    RecordingChange change = command.change();
+    String name = change.clipName();
+    boolean fromHost = command.hostId() != Command.ChangeRecording.ANY_HOST;
+    if (fromHost && state.getCatalogue().getClip(name).feed().hostId() != command.hostId()) {
+      throw new CommandException(Status.CONFLICT, "feed \"" + name + "\" has another host");
+    }
+    if (change instanceof AddPiece piece) {
+      if (recordings.isFinished(name, piece.recordingId())
+          || (fromHost && recordings.isSealed(name, piece.recordingId()))) {
+        throw new CommandException(
+            Status.CONFLICT, "recording " + piece.recordingId() + " takes no more pieces");
+      }
+      return planPiece(piece);
+    }
+    if (change instanceof RecordingChange.Finish finish) {
+      return recordings.isFinished(name, finish.recordingId()) ? null : change;
+    }
+    if (change instanceof RecordingChange.MarkImported imported) {
+      return recordings.awaitsImport(name, imported.replicaId()) ? change : null;
+    }
+    return state.getCatalogue().getClip(name).isOpen() ? change : null;
+  }
+
+  private @Nullable AddPiece planPiece(AddPiece piece) {
+    StoredRecording stored = recordings.getRecording(piece.clipName(), piece.recordingId());
+    if (piece.offset() > stored.byteCount()) {
+      throw new CommandException(
+          Status.CONFLICT,
+          "offset %d is beyond the %d stored bytes".formatted(piece.offset(), stored.byteCount()));
+    }
+    int newByteCount = Math.max(0, piece.offset() + piece.byteCount() - stored.byteCount());
+    Checkpoint checkpoint = piece.checkpoint();
+    boolean advances =
+        checkpoint != null
+            && (stored.checkpoint() == null
+                || checkpoint.positionMs() > stored.checkpoint().positionMs());
+    return newByteCount == 0 && !advances
+        ? null
+        : new AddPiece(
+            piece.clipName(),
+            piece.recordingId(),
+            stored.byteCount(),
+            newByteCount,
+            advances ? checkpoint : stored.checkpoint());
+  }
+}
