@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gareplay.server.publisher.PublisherClient;
+import org.gareplay.server.publisher.SpoolPaths;
 import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.VenueFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code spool} command. */
@@ -61,7 +63,23 @@ final class SpoolCommand {
                 .put("spool", directory.toString())
                 .put("discarded_segments", segmentCount));
     warnUnlessReported(
-        PublisherClient.reportNoneWithheld(venue, deployment.getKeys(), stream, directory));
+        PublisherClient.reportNoneWithheld(
+            venue, deployment.getKeys(), stream, SpoolPaths.describeLocation(directory)));
+  }
+
+  @Command(
+      name = "forget",
+      description =
+          "Remove a spool that was lost or moved from the problems of 'status'. Deletes nothing.")
+  void forgetSpool(
+      @Mixin DeploymentOptions deployment,
+      @Parameters(paramLabel = "HOST:PATH", description = "The spool as 'status' names it.")
+          String location)
+      throws IOException {
+    if (!PublisherClient.reportNoneWithheld(
+        deployment.readVenue(), deployment.getKeys(), SpoolOptions.DEFAULT_STREAM, location)) {
+      throw new IOException("the origin did not answer");
+    }
   }
 
   private static Path findExistingDirectory(DeploymentOptions deployment, SpoolOptions spool)
@@ -78,7 +96,7 @@ final class SpoolCommand {
       spec.commandLine()
           .getErr()
           .println(
-              "The origin did not answer: 'status' may list the segments until this spool is used again.");
+              "The origin did not answer: 'status' may list the segments until this spool is used again, or 'spool forget' runs.");
     }
   }
 }

@@ -32,6 +32,12 @@ class SpoolCommandTest {
       assertThat(deployment.runCommand("status").output())
           .contains("stream live: 1 segment(s) are withheld in", spool);
 
+      String location = server.getReplica().getStatus().ingest().withheld().get(0).spool();
+      assertThat(deployment.runCommand("spool", "forget", location).exitCode()).isZero();
+      assertThat(deployment.runCommand("status").output()).doesNotContain("withheld");
+      deployment.runCommand("publish", "--drain");
+      assertThat(deployment.runCommand("status").output()).contains(location);
+
       deployment.runCommand("stream", "resume", "live");
       Result resolved = deployment.runCommand("spool", verb);
 

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.gareplay.server.origin.OriginStatus;
-import org.gareplay.server.origin.service.IngestStatus;
+import org.gareplay.server.origin.entry.WithheldSegments;
 import org.gareplay.server.origin.state.DropDetector;
 import org.gareplay.server.replication.ReplicaStatus;
 
@@ -38,7 +38,7 @@ final class IngestProblems {
         video.recentMs() / 1000.0);
   }
 
-  private static String describeWithheld(IngestStatus.WithheldSegments segments) {
+  private static String describeWithheld(WithheldSegments segments) {
     return "stream %s: %d segment(s) are withheld in %s; run 'spool publish' or 'spool discard' there"
         .formatted(segments.stream(), segments.segmentCount(), segments.spool());
   }

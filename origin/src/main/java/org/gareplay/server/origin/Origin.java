@@ -144,7 +144,6 @@ public final class Origin {
   private void dispatchPublisherMessage(Client client, byte[] bytes) {
     OriginMessage message = OriginMessage.parseMessage(bytes);
     if (message instanceof OriginMessage.Probe probe) {
-      ingest.recordReport(probe);
       if (answerHeartbeat(PeerMessageKind.FROM_PUBLISHER, client, probe.heartbeat(), bytes)) {
         ingest.onProbe(client, probe);
       }
@@ -369,6 +368,7 @@ public final class Origin {
       state.applyEntry(index, entry);
       accessBackup.addChange(entry.change());
       entry.peaks().forEach(peaks::applyPeak);
+      ingest.onEntryApplied(entry);
       receipts.onChangeApplied(index, entry.change());
       commands.onChangeApplied(entry.change());
       publications.onChangeApplied(index, entry.change());

@@ -201,7 +201,7 @@ class WithheldVideoTest extends ShortSegmentFixture {
     recordOffline();
     drainSpool();
     cluster.crashNode(PUBLISHER);
-    cluster.crashNode(cluster.getLeaderId());
+    IntStream.range(0, 3).forEach(id -> cluster.restartNode(id, StartMode.NORMAL));
     cluster.advanceMs(3000);
     assertThat(getStatus().countWithheldSegments()).isEqualTo(OFFLINE_COUNT);
 

@@ -67,11 +67,9 @@ public final class Publisher {
   private String spoolLocation = "";
   private long nextRecountUs;
 
-  /** The number of withheld segments in the probes since {@link #reportedAtUs}, or -1. */
-  private int reportedCount = -1;
+  /** The number of withheld segments that the origin has last confirmed, or -1. */
+  private int confirmedCount = -1;
 
-  private long reportedAtUs;
-  private boolean reportConfirmed;
   private String lastRefusalReason = "";
   private OriginMessage.Title title = OriginMessage.Title.NONE;
   private long segmentToken;
@@ -213,7 +211,8 @@ public final class Publisher {
       }
       link.onReply(nowUs, replicaId, reply);
       storeReceipt(nowUs, reply.receipt());
-      reportConfirmed |= reply.echoedUs() >= reportedAtUs;
+    } else if (message instanceof OriginMessage.ReportConfirmation confirmation) {
+      confirmedCount = confirmation.withheldCount();
     } else if (message instanceof OriginMessage.StandbyNotice) {
       standby = true;
     } else if (message instanceof OriginMessage.ProbeReply reply) {
@@ -335,7 +334,7 @@ public final class Publisher {
     }
     nextProbeUs = nowUs + PROBE_INTERVAL_US;
     Spool.Header oldest = spool.getOldestHeader();
-    PublisherReport report = updateReport(nowUs);
+    PublisherReport report = createReport(nowUs);
     for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
       host.sendToOrigin(
           replicaId,
@@ -356,17 +355,13 @@ public final class Publisher {
     }
   }
 
-  private PublisherReport updateReport(long nowUs) {
+  private PublisherReport createReport(long nowUs) {
     if (nowUs >= nextRecountUs) {
       nextRecountUs = nowUs + RECOUNT_INTERVAL_US;
       spool.recountWithheldSegments();
     }
-    if (reportedCount != spool.getWithheldCount()) {
-      reportedCount = spool.getWithheldCount();
-      reportedAtUs = nowUs;
-      reportConfirmed = false;
-    }
-    return new PublisherReport(onBackup, mainCamera, spoolLocation, reportedCount);
+    return new PublisherReport(
+        onBackup, mainCamera, spoolLocation, spool.getWithheldCount(), !isReportConfirmed());
   }
 
   private OriginMessage.PublisherState getState() {
@@ -387,9 +382,9 @@ public final class Publisher {
     return spool.getWithheldCount();
   }
 
-  /** Returns whether the leader has received {@link #getWithheldSegmentCount}. */
+  /** Returns whether the origin has recorded {@link #getWithheldSegmentCount}. */
   public boolean isReportConfirmed() {
-    return reportConfirmed && reportedCount == spool.getWithheldCount();
+    return confirmedCount == spool.getWithheldCount();
   }
 
   /** Returns the number of segments still to be saved, including the one being captured. */

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class PublisherClient implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PublisherClient.class);
 
-  /** A report takes one round trip; this covers a TLS handshake and an election. */
+  /** A report takes one commit; this also covers a TLS handshake and an election. */
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
   private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
@@ -137,12 +137,11 @@ public final class PublisherClient implements AutoCloseable {
   }
 
   /**
-   * Tells the origin that a spool has no withheld segments, and returns whether it answered. It
-   * does not open the spool, which another publisher may be using.
+   * Tells the origin that the spool at {@code location} has no withheld segments, and returns
+   * whether it answered. It does not open the spool, which another publisher may be using.
    */
   public static boolean reportNoneWithheld(
-      VenueFile venue, KeyDirectory keys, String stream, Path spoolDirectory) throws IOException {
-    String location = SpoolPaths.describeLocation(spoolDirectory);
+      VenueFile venue, KeyDirectory keys, String stream, String location) throws IOException {
     Path emptySpool = Files.createTempDirectory("gareplay-spool");
     try (PublisherClient client =
         start(
@@ -230,7 +229,7 @@ public final class PublisherClient implements AutoCloseable {
     return awaitCondition(() -> publisher.getSpooledSegmentCount() == 0, timeout);
   }
 
-  /** Returns whether the origin has learned {@link #getWithheldCount} within a few seconds. */
+  /** Returns whether the origin has recorded {@link #getWithheldCount} within a few seconds. */
   public boolean awaitReported() {
     return awaitCondition(publisher::isReportConfirmed, REPORT_TIMEOUT);
   }

@@ -57,7 +57,7 @@ public final class SpoolPaths {
   }
 
   /** Returns {@code HOST:PATH} of an existing directory, without its start if it is too long. */
-  static String describeLocation(Path directory) throws IOException {
+  public static String describeLocation(Path directory) throws IOException {
     String location = findHostName() + ":" + directory.toRealPath();
     while (location.getBytes(StandardCharsets.UTF_8).length > MAX_LOCATION_BYTES) {
       location = location.substring(location.offsetByCodePoints(0, 1));

@@ -109,6 +109,7 @@ public sealed interface OriginMessage {
               CommitReceipt.readFrom(in));
       case 13 -> new ChunkProgress();
       case 14 -> new StandbyNotice();
+      case 15 -> new ReportConfirmation(in.readInt32());
       case 20 ->
           new ClipPage(
               in.readInt64(),
@@ -328,6 +329,14 @@ public sealed interface OriginMessage {
 
     static PublisherState readFrom(WireReader in) {
       return ALL.get(WireReader.checkRange("publisher state", in.readUint8(), 0, ALL.size() - 1));
+    }
+  }
+
+  /** Tells a publisher that the log holds its spool's number of withheld segments. */
+  record ReportConfirmation(int withheldCount) implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(15).writeInt32(withheldCount);
     }
   }
 

@@ -5,6 +5,7 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.message.OriginMessage.SectorPeak;
 import org.gareplay.server.message.SegmentDeadline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of one log entry.
@@ -13,14 +14,16 @@ import org.gareplay.server.message.SegmentDeadline;
  * @param wallOffsetMs the median replica's wall-clock time minus match time, or {@link
  *     #UNKNOWN_WALL_OFFSET_MS}
  * @param deadlines the deadlines of live segments that were published since the previous entry
- * @param peaks the edges' changed peaks; the bytes end before this list if it is empty
+ * @param peaks the edges' changed peaks; the bytes end before this list if nothing else remains
+ * @param withheld a spool's changed count; the bytes end before it if it is null
  */
 public record MatchEntry(
     long timeMs,
     long wallOffsetMs,
     Change change,
     List<SegmentDeadline> deadlines,
-    List<SectorPeak> peaks) {
+    List<SectorPeak> peaks,
+    @Nullable WithheldSegments withheld) {
   public static final int MAX_DEADLINE_COUNT = 64;
   public static final int MAX_PEAK_COUNT = 128;
 
@@ -31,7 +34,7 @@ public record MatchEntry(
   public static final long UNKNOWN_WALL_OFFSET_MS = Long.MAX_VALUE / 2;
 
   MatchEntry(long timeMs, Change change, List<SegmentDeadline> deadlines) {
-    this(timeMs, UNKNOWN_WALL_OFFSET_MS, change, deadlines, List.of());
+    this(timeMs, UNKNOWN_WALL_OFFSET_MS, change, deadlines, List.of(), null);
   }
 
   /** {@code signer} signs the record of a version 1 entry again. */
@@ -59,7 +62,8 @@ public record MatchEntry(
         version >= 4 ? in.readInt64() : UNKNOWN_WALL_OFFSET_MS,
         Change.readFrom(in, version),
         in.readList(MAX_DEADLINE_COUNT, SegmentDeadline::readFrom),
-        in.getRemaining() > 0 ? in.readList(MAX_PEAK_COUNT, SectorPeak::readFrom) : List.of());
+        in.getRemaining() > 0 ? in.readList(MAX_PEAK_COUNT, SectorPeak::readFrom) : List.of(),
+        in.getRemaining() > 0 ? WithheldSegments.readFrom(in) : null);
   }
 
   public byte[] toBytes() {
@@ -67,8 +71,11 @@ public record MatchEntry(
         new WireWriter().writeInt64(timeMs).writeInt8(VERSION).writeInt64(wallOffsetMs);
     change.writeTo(out);
     out.writeList(deadlines, SegmentDeadline::writeDeadline);
-    if (!peaks.isEmpty()) {
+    if (!peaks.isEmpty() || withheld != null) {
       out.writeList(peaks, (writer, peak) -> peak.writeFields(writer));
+    }
+    if (withheld != null) {
+      withheld.writeTo(out);
     }
     return out.toByteArray();
   }

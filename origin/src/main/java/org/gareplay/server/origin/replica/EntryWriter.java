@@ -12,6 +12,7 @@ import org.gareplay.server.message.SegmentDeadline;
 import org.gareplay.server.origin.entry.AccessBackup;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.MatchEntry;
+import org.gareplay.server.origin.entry.WithheldSegments;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SectorPeaks;
 import org.gareplay.server.replication.BlobId;
@@ -57,18 +58,26 @@ public final class EntryWriter {
   public void proposeChange(Change change, @Nullable BlobId blob) {
     // One sync then stores both copies on the leader.
     accessBackup.addChange(change);
-    proposeEntry(change, List.of(), blob);
+    proposeEntry(change, List.of(), null, blob);
+  }
+
+  public void proposeWithheldCount(WithheldSegments withheld) {
+    proposeEntry(Change.NONE, List.of(), withheld, null);
   }
 
   private void proposeEntry(
-      Change change, List<OriginMessage.SectorPeak> changedPeaks, @Nullable BlobId blob) {
+      Change change,
+      List<OriginMessage.SectorPeak> changedPeaks,
+      @Nullable WithheldSegments withheld,
+      @Nullable BlobId blob) {
     List<SegmentDeadline> batch = new ArrayList<>();
     while (!deadlines.isEmpty() && batch.size() < MatchEntry.MAX_DEADLINE_COUNT) {
       batch.add(deadlines.remove());
     }
     lastProposalMs = time.getNowMs();
     log.proposeEntry(
-        new MatchEntry(lastProposalMs, time.getWallOffsetMs(), change, batch, changedPeaks)
+        new MatchEntry(
+                lastProposalMs, time.getWallOffsetMs(), change, batch, changedPeaks, withheld)
             .toBytes(),
         blob);
   }
@@ -89,7 +98,7 @@ public final class EntryWriter {
     while (time.isServing()
         && peaks.isEntryDue(time.getNowMs())
         && log.findSpaceProblem(true) == null) {
-      proposeEntry(Change.NONE, peaks.takeUnrecorded(time.getNowMs()), null);
+      proposeEntry(Change.NONE, peaks.takeUnrecorded(time.getNowMs()), null, null);
     }
   }
 

@@ -8,6 +8,8 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.message.OriginMessage.Refusal;
+import org.gareplay.server.message.PublisherReport;
+import org.gareplay.server.origin.entry.MatchEntry;
 import org.gareplay.server.origin.replica.ClientTransport;
 import org.gareplay.server.origin.replica.ClientTransport.Client;
 import org.gareplay.server.origin.replica.CommitReceipts;
@@ -43,7 +45,7 @@ public final class IngestService {
   private final StreamConfigurer configurer;
   private final SegmentNumbering numbering;
   private final SegmentAcknowledger acknowledger;
-  private final WithheldReports withheldReports = new WithheldReports();
+  private final WithheldReports withheldReports;
 
   public IngestService(
       Replica replica,
@@ -62,6 +64,7 @@ public final class IngestService {
     this.clients = clients;
     scheduler = new CommitScheduler(replica, time, entries);
     this.feed = feed;
+    withheldReports = new WithheldReports(log, time, entries);
     arbiter = new PublisherArbiter(state, time);
     policy = new AdmissionPolicy(state, time, previousMatchRetired);
     configurer = new StreamConfigurer(state, clients, commands);
@@ -83,17 +86,21 @@ public final class IngestService {
 
   public IngestStatus getStatus() {
     return new IngestStatus(
-        state.getDrops().listDroppedVideo(time.getNowMs()),
-        log.isLeader() ? withheldReports.listReports() : List.of());
+        state.getDrops().listDroppedVideo(time.getNowMs()), withheldReports.listRecords());
   }
 
-  /** Every replica keeps the reports, so that they outlast both their publisher and the leader. */
-  public void recordReport(OriginMessage.Probe probe) {
-    withheldReports.updateReport(Names.checkStreamName(probe.stream()), probe.report());
+  public void onEntryApplied(MatchEntry entry) {
+    if (entry.withheld() != null) {
+      withheldReports.applyCount(entry.withheld());
+    }
   }
 
   public void onProbe(Client client, OriginMessage.Probe probe) {
     Names.checkStreamName(probe.stream());
+    PublisherReport report = probe.report();
+    if (withheldReports.recordReport(probe.stream(), report) && report.confirmationRequested()) {
+      clients.sendMessage(client, new OriginMessage.ReportConfirmation(report.withheldCount()));
+    }
     arbiter.removeSilentPublishers();
     // The reply to this probe's heartbeat lets the publisher convert its capture times.
     boolean unsynchronised =
