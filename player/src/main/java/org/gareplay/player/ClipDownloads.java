@@ -187,9 +187,7 @@ final class ClipDownloads {
       download.deliveredMs += segment.getDurationMs();
       if (trimmed != null) {
         download.playlist.addPart(
-            trimmed,
-            new Part.Delivery(
-                "", clip.getSegment(index), Outcome.FULL, false, 0, System.nanoTime()));
+            trimmed, new Part.Delivery("", clip.getSegment(index), Outcome.FULL, false, 0));
       }
     } catch (MalformedMediaException e) {
       LOGGER.warn("Segment {} of clip {} is not playable: {}", index, clip.name(), e.getMessage());

@@ -19,16 +19,27 @@ final class ClipThumbnails {
     }
   }
 
-  private final Map<InPoint, byte[]> liveThumbnails = new LruMap<>(MAX_COUNT);
+  private final Map<SegmentId, byte[]> liveThumbnails = new LruMap<>(MAX_COUNT);
   private final Map<InPoint, byte[]> clipThumbnails = new LruMap<>(MAX_COUNT);
 
   void addLiveKeyFrame(SegmentId id, Segment segment) {
-    liveThumbnails.put(new InPoint(id, 0), segment.createThumbnail());
+    liveThumbnails.put(id, segment.createThumbnail());
   }
 
-  /** Keeps the live key frame at the in point of {@code clip}, if there is one. */
+  /** Keeps the first live key frame from the in point of {@code clip} to its out point, if any. */
   void retainLiveKeyFrame(ClipEntry clip) {
-    clipThumbnails.computeIfAbsent(new InPoint(clip), liveThumbnails::get);
+    int segmentMs = clip.format().segmentMs();
+    // A failing camera shortens segments, so each one may start this much before its nominal time.
+    int shortfallMs = Math.max(0, clip.getSegmentCount() * segmentMs - clip.durationMs());
+    for (int index = 0; index < clip.getSegmentCount(); index++) {
+      int startMs = index * segmentMs;
+      boolean inRange = Math.max(0, startMs - shortfallMs) >= clip.inMs() && startMs < clip.outMs();
+      byte[] keyFrame = inRange ? liveThumbnails.get(clip.getSegment(index)) : null;
+      if (keyFrame != null) {
+        clipThumbnails.putIfAbsent(new InPoint(clip), keyFrame);
+        return;
+      }
+    }
   }
 
   /** {@code segment} starts at the in point of {@code clip}. */

@@ -60,6 +60,12 @@ final class FanApi {
           session.setDutyLimits(FanSettings.parseLimits(exchange.readJson()));
           exchange.setStatus(HttpStatus.SC_NO_CONTENT);
         });
+    router.addRoute(
+        "POST /api/leave",
+        exchange -> {
+          HttpError.requireFound(session.getLeaveListener(), "leave action").run();
+          exchange.setStatus(HttpStatus.SC_NO_CONTENT);
+        });
     router.addRoute("GET /api/clips", exchange -> listClips(exchange, catalogue));
     router.addRoute(
         "GET /api/clips/*",
@@ -72,7 +78,7 @@ final class FanApi {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  private static PhoneStatus awaitStatus(GaReplayClient client) throws InterruptedException {
+  static PhoneStatus awaitStatus(GaReplayClient client) throws InterruptedException {
     try {
       return client.getStatus().get(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (CancellationException | ExecutionException | TimeoutException e) {

@@ -7,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.gareplay.client.GaReplayClient;
@@ -56,12 +57,13 @@ public final class FanServer implements AutoCloseable {
   private final LocalServer server;
   private volatile Branding branding = Branding.DEFAULT;
 
-  private FanServer(GaReplayClient client, Options options, TowerNetwork network)
+  private FanServer(
+      GaReplayClient client, Options options, TowerNetwork network, LongSupplier hlsClockMs)
       throws IOException {
     this.client = client;
     ClipCatalogue catalogue = new ClipCatalogue();
     downloads = new ClipDownloads(client, catalogue, System::nanoTime);
-    session = new FanSession(client, catalogue, downloads, options);
+    session = new FanSession(client, catalogue, downloads, options, hlsClockMs);
     proxy =
         new OriginProxy(
             options.originApis(),
@@ -69,8 +71,9 @@ public final class FanServer implements AutoCloseable {
             new OriginConnector(network, options.originTls()));
     Router router = new Router();
     FanApi.addRoutes(router, client, session, catalogue, downloads);
-    new MediaRoutes(session.getLivePlaylist(), catalogue, downloads).addRoutes(router);
-    proxy.addRoutes(router);
+    new MediaRoutes(session.getLivePlaylist(), session.getHlsOutput(), catalogue, downloads)
+        .addRoutes(router);
+    proxy.addRoutes(router, new ThumbnailBudget(client, session)::limitHandler);
     PageRoutes.addRoutes(router, () -> branding);
     try {
       server = new LocalServer(options.host(), options.port(), router);
@@ -91,19 +94,35 @@ public final class FanServer implements AutoCloseable {
   }
 
   /** Starts a server whose connections to the origin use {@code network}. */
-  @SuppressWarnings("FutureReturnValueIgnored") // close() ends the task.
   public static FanServer start(GaReplayClient client, Options options, TowerNetwork network)
       throws IOException {
-    FanServer fanServer = new FanServer(client, options, network);
+    return start(client, options, network, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // close() ends the tasks.
+  static FanServer start(
+      GaReplayClient client, Options options, TowerNetwork network, LongSupplier hlsClockMs)
+      throws IOException {
+    FanServer fanServer = new FanServer(client, options, network, hlsClockMs);
     client.addListener(fanServer.session);
     fanServer.timer.scheduleWithFixedDelay(
         fanServer.downloads::closeUnusedClips, 1, 1, TimeUnit.SECONDS);
+    fanServer.timer.scheduleWithFixedDelay(
+        fanServer.session.getHlsOutput()::fillPause,
+        0,
+        HlsOutput.FILL_INTERVAL_MS,
+        TimeUnit.MILLISECONDS);
     return fanServer;
   }
 
   /** Reports the limits that the fan sets on the page, so that an app can start with them. */
   public void setLimitsListener(Consumer<DutyLimits> listener) {
     session.setLimitsListener(listener);
+  }
+
+  /** Adds a Leave button to the page's settings, which runs {@code listener} on a server thread. */
+  public void setLeaveListener(Runnable listener) {
+    session.setLeaveListener(listener);
   }
 
   /** Applies to the pages that load from now on. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collections;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
@@ -26,7 +27,7 @@ final class FanSession implements PhoneListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(FanSession.class);
 
   private final long startedAtMs = System.currentTimeMillis();
-  private final LiveOutput live = new LiveOutput(startedAtMs);
+  private final LiveOutput live;
   private final GaReplayClient client;
   private final ClipCatalogue catalogue;
   private final ClipDownloads downloads;
@@ -35,6 +36,7 @@ final class FanSession implements PhoneListener {
   private @Nullable String stream;
   private DutyLimits limits;
   private Consumer<DutyLimits> limitsListener = unused -> {};
+  private @Nullable Runnable leaveListener;
 
   /** Duration of the latest segments that were not playable. */
   private int malformedMs;
@@ -46,7 +48,9 @@ final class FanSession implements PhoneListener {
       GaReplayClient client,
       ClipCatalogue catalogue,
       ClipDownloads downloads,
-      FanServer.Options options) {
+      FanServer.Options options,
+      LongSupplier clockMs) {
+    live = new LiveOutput(startedAtMs, clockMs);
     this.client = client;
     this.catalogue = catalogue;
     this.downloads = downloads;
@@ -57,6 +61,10 @@ final class FanSession implements PhoneListener {
 
   Playlist getLivePlaylist() {
     return live.getPlaylist();
+  }
+
+  HlsOutput getHlsOutput() {
+    return live.getHlsOutput();
   }
 
   /** Returns {@code GET /api/state} for a page that plays {@code behindMs} behind the phone. */
@@ -77,6 +85,7 @@ final class FanSession implements PhoneListener {
             .put("catalogue_version", catalogue.getVersion())
             .put("head", status.head())
             .put("sharing_available", sharingAvailable)
+            .put("leave_available", leaveListener != null)
             .put("unplayable", unplayable)
             .put("failure", failure == null ? null : failure.name());
     ArrayNode streams = state.putArray("streams");
@@ -110,6 +119,10 @@ final class FanSession implements PhoneListener {
     unplayable = false;
   }
 
+  synchronized DutyLimits getDutyLimits() {
+    return limits;
+  }
+
   synchronized void setDutyLimits(DutyLimits newLimits) {
     client.setDutyLimits(newLimits);
     limits = newLimits;
@@ -121,6 +134,14 @@ final class FanSession implements PhoneListener {
     listener.accept(limits);
   }
 
+  synchronized void setLeaveListener(Runnable listener) {
+    leaveListener = listener;
+  }
+
+  synchronized @Nullable Runnable getLeaveListener() {
+    return leaveListener;
+  }
+
   @Override
   public synchronized void onSegmentPlayed(
       String name, int number, Outcome outcome, byte[] bytes, long verifiedAtUs) {
@@ -130,7 +151,7 @@ final class FanSession implements PhoneListener {
     }
     StreamFormat format = entry.format();
     try {
-      Segment segment = live.addOutcome(entry, number, outcome, bytes);
+      Segment segment = live.addOutcome(entry, number, outcome, bytes, directory.playoutDelayMs());
       if (segment != null && outcome != Outcome.SKIPPED) {
         malformedMs = 0;
         unplayable = false;

@@ -4,9 +4,9 @@ import static org.gareplay.player.http.HttpError.requireFound;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.hc.core5.http.HttpStatus;
 import org.gareplay.player.http.Exchange;
 import org.gareplay.player.http.HttpError;
@@ -117,13 +117,17 @@ final class HlsRoutes {
   private void sendSegment(Exchange exchange) throws InterruptedException {
     long sequence = exchange.getPathNumber();
     PlaylistSnapshot snapshot = awaitMedia(exchange, current -> sequence < current.openSequence());
-    List<byte[]> parts =
-        snapshot.listSegmentParts(sequence).stream()
-            .map(part -> part.media().getMediaBytes())
-            .collect(Collectors.toList());
-    boolean complete = !parts.isEmpty() && sequence < snapshot.openSequence();
+    List<byte[]> pieces = new ArrayList<>();
+    for (Part part : snapshot.listSegmentParts(sequence)) {
+      // VLC 3 restarts its demuxer at a discontinuity, and then loads no EXT-X-MAP.
+      if (part.formatChanged()) {
+        pieces.add(part.media().getInitBytes());
+      }
+      pieces.add(part.media().getMediaBytes());
+    }
+    boolean complete = !pieces.isEmpty() && sequence < snapshot.openSequence();
     exchange.sendBytes(
-        MP4_TYPE, requireFound(complete ? concatenateBytes(parts) : null, "segment"));
+        MP4_TYPE, requireFound(complete ? concatenateBytes(pieces) : null, "segment"));
   }
 
   /** A clip that a player has listed may be downloading again. */

@@ -2,6 +2,7 @@ package org.gareplay.player;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
 import org.gareplay.media.StreamFormat;
@@ -24,11 +25,18 @@ final class LiveOutput {
       String stream, int number, Outcome outcome, Segment segment, long endDateMs) {}
 
   private final Playlist playlist;
+  private final HlsOutput hls;
   private @Nullable Previous previous;
 
   /** Numbers the parts from {@code nowMs}, so that their numbers also rise across restarts. */
-  LiveOutput(long nowMs) {
-    playlist = new Playlist(RETAINED_MS, nowMs / StreamFormat.MIN_SEGMENT_MS);
+  LiveOutput(long nowMs, LongSupplier monotonicClockMs) {
+    long firstNumber = nowMs / StreamFormat.MIN_SEGMENT_MS;
+    playlist = new Playlist(RETAINED_MS, firstNumber);
+    hls = new HlsOutput(new Playlist(RETAINED_MS, firstNumber), monotonicClockMs);
+  }
+
+  HlsOutput getHlsOutput() {
+    return hls;
   }
 
   Playlist getPlaylist() {
@@ -40,7 +48,8 @@ final class LiveOutput {
    *
    * @throws MalformedMediaException if {@code bytes} is not video, or precedes the first key frame
    */
-  @Nullable Segment addOutcome(Directory.Entry entry, int number, Outcome outcome, byte[] bytes) {
+  @Nullable Segment addOutcome(
+      Directory.Entry entry, int number, Outcome outcome, byte[] bytes, int playoutDelayMs) {
     String stream = entry.name();
     int segmentMs = entry.format().segmentMs();
     Previous last = previous != null && previous.stream.equals(stream) ? previous : null;
@@ -61,15 +70,12 @@ final class LiveOutput {
     if (previous != null) {
       startDateMs = resumed ? Math.max(startDateMs, previous.endDateMs) : previous.endDateMs;
     }
-    playlist.addPart(
-        segment,
-        new Part.Delivery(
-            stream,
-            new SegmentId(entry.streamId(), number),
-            outcome,
-            resumed,
-            startDateMs,
-            System.nanoTime()));
+    Part part =
+        playlist.addPart(
+            segment,
+            new Part.Delivery(
+                stream, new SegmentId(entry.streamId(), number), outcome, resumed, startDateMs));
+    hls.addPart(part, segmentMs + playoutDelayMs);
     previous =
         new Previous(stream, number, outcome, segment, startDateMs + segment.getDurationMs());
     return segment;
@@ -100,6 +106,7 @@ final class LiveOutput {
   /** Drops the video of {@code stream}. */
   void discardStream(String stream) {
     playlist.removeStream(stream);
+    hls.discardStream(stream);
     if (previous != null && previous.stream.equals(stream)) {
       previous = null;
     }

@@ -19,19 +19,21 @@ final class MediaRoutes {
   private static final int INSTANT_REPLAY_COUNT = 3;
 
   private final Playlist live;
+  private final HlsOutput hls;
   private final ClipCatalogue catalogue;
   private final ClipDownloads downloads;
   private final Map<String, InstantReplay> instantReplays =
       Collections.synchronizedMap(new LruMap<>(INSTANT_REPLAY_COUNT));
 
-  MediaRoutes(Playlist live, ClipCatalogue catalogue, ClipDownloads downloads) {
+  MediaRoutes(Playlist live, HlsOutput hls, ClipCatalogue catalogue, ClipDownloads downloads) {
     this.live = live;
+    this.hls = hls;
     this.catalogue = catalogue;
     this.downloads = downloads;
   }
 
   void addRoutes(Router router) {
-    new HlsRoutes(exchange -> live, /* live= */ true).addRoutes(router, "/live");
+    new HlsRoutes(exchange -> hls.openPlaylist(), /* live= */ true).addRoutes(router, "/live");
     router.addRoute("GET /live/next", new PartRoute(exchange -> live, /* live= */ true));
     addClipRoutes(router);
     addInstantReplayRoutes(router);
@@ -81,9 +83,9 @@ final class MediaRoutes {
     router.addRoute(
         "GET /live/recent.m3u8",
         exchange -> {
-          exchange
-              .getResponse()
-              .setHeader(HttpHeaders.LOCATION, storeReplay(copyLatest(exchange)) + "/index.m3u8");
+          // A relative reference keeps the path prefix of a reverse proxy.
+          String location = ".." + storeReplay(copyLatest(exchange)) + "/index.m3u8";
+          exchange.getResponse().setHeader(HttpHeaders.LOCATION, location);
           exchange.setStatus(HttpStatus.SC_MOVED_TEMPORARILY);
         });
   }

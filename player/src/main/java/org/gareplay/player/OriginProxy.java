@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HeaderElements;
@@ -46,14 +47,11 @@ final class OriginProxy implements AutoCloseable {
     originApis.forEach(api -> replicas.add(new ConnectionPool(api, connector)));
   }
 
-  void addRoutes(Router router) {
+  /** {@code limitThumbnails} wraps the handler that downloads a thumbnail. */
+  void addRoutes(Router router, UnaryOperator<Router.Handler> limitThumbnails) {
     Router.Handler forward =
         exchange -> forwardRequest(exchange, responseTimeout, /* upload= */ false);
-    router.addRoute("POST " + PREFIX + "clips", forward);
-    router.addRoute("GET " + PREFIX + "clips/*", forward);
-    router.addRoute("GET " + PREFIX + "clips/*/thumbnail", forward);
-    router.addRoute("POST " + PREFIX + "feeds", forward);
-    router.addRoute("DELETE " + PREFIX + "feeds/*", forward);
+    router.addRoute("GET " + PREFIX + "clips/*/thumbnail", limitThumbnails.apply(forward));
 
     Router.Handler forwardFeed =
         exchange -> forwardRequest(exchange, FEED_TIMEOUT, /* upload= */ false);
@@ -66,6 +64,11 @@ final class OriginProxy implements AutoCloseable {
     router.addRoute(
         "POST " + PREFIX + "uploads", exchange -> results.recordUpload(exchange, forwardUpload));
     router.addRoute("GET /api/uploads/*", results::sendResult);
+
+    // The origin decides what a ticket may call, so no list of its routes can become outdated here.
+    for (String method : new String[] {"GET", "POST", "PUT", "DELETE"}) {
+      router.addRoute(method + " " + PREFIX + "**", forward);
+    }
   }
 
   @Override

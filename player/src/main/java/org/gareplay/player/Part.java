@@ -13,6 +13,7 @@ import org.gareplay.protocol.record.SegmentId;
  * @param index its position in that HLS segment
  * @param firstPartialNumber the first {@link PartialSegment} of that HLS segment
  * @param period rises whenever the init segment changes
+ * @param formatChanged whether its period differs from that of its predecessor
  * @param media the video, on the playlist's continuous timeline
  */
 record Part(
@@ -21,6 +22,7 @@ record Part(
     int index,
     long firstPartialNumber,
     long period,
+    boolean formatChanged,
     Segment media,
     Delivery delivery) {
   /**
@@ -31,6 +33,7 @@ record Part(
    * @param resumed whether its arrival time is unrelated to its predecessor's, as after a pause
    * @param startDateMs the estimated wall-clock time of its first frame; 0 in a clip
    * @param arrivalNs {@link System#nanoTime} at its delivery
+   * @param filler whether it holds the picture of {@code source} while the camera pauses
    */
   record Delivery(
       String stream,
@@ -38,9 +41,27 @@ record Part(
       Outcome outcome,
       boolean resumed,
       long startDateMs,
-      long arrivalNs) {
+      long arrivalNs,
+      boolean filler) {
+    /** Describes a segment that arrives now. */
+    Delivery(String stream, SegmentId source, Outcome outcome, boolean resumed, long startDateMs) {
+      this(stream, source, outcome, resumed, startDateMs, System.nanoTime(), /* filler= */ false);
+    }
+
+    /** Describes the filler after this part, which lasts {@code durationMs}. */
+    Delivery createFiller(int durationMs) {
+      return new Delivery(
+          stream,
+          source,
+          Outcome.SKIPPED,
+          /* resumed= */ false,
+          startDateMs + durationMs,
+          System.nanoTime(),
+          /* filler= */ true);
+    }
+
     String formatOutcome() {
-      return FanApi.formatConstant(outcome);
+      return filler ? "paused" : FanApi.formatConstant(outcome);
     }
   }
 

@@ -23,6 +23,7 @@ final class Playlist {
   private final List<Part> parts = new ArrayList<>();
   private final int retainedMs;
   private final int inMs;
+  private final boolean replay;
   private @Nullable Part lastPart;
   private long nextNumber;
   private long openSequence;
@@ -33,21 +34,22 @@ final class Playlist {
 
   /** Creates a playlist that numbers its parts and its HLS segments from {@code firstNumber}. */
   Playlist(int retainedMs, long firstNumber) {
-    this(retainedMs, firstNumber, 0);
+    this(retainedMs, firstNumber, 0, /* replay= */ false);
   }
 
-  private Playlist(int retainedMs, long firstNumber, int inMs) {
+  private Playlist(int retainedMs, long firstNumber, int inMs, boolean replay) {
     this.retainedMs = retainedMs;
     this.inMs = inMs;
+    this.replay = replay;
     nextNumber = firstNumber;
     openSequence = firstNumber;
     openPartialNumber = firstNumber;
   }
 
-  /** Creates a playlist that retains all of its parts, and plays from offset {@code inMs}. */
+  /** Creates a playlist that retains all parts, starts at time 0, and plays from {@code inMs}. */
   static Playlist createReplay(int inMs) {
     // hls.js makes no blocking reload after sequence number 0.
-    return new Playlist(Integer.MAX_VALUE, 1, inMs);
+    return new Playlist(Integer.MAX_VALUE, 1, inMs, /* replay= */ true);
   }
 
   int getInMs() {
@@ -55,7 +57,7 @@ final class Playlist {
   }
 
   /** Appends {@code source}, with new timestamps if its own do not continue the timeline. */
-  synchronized void addPart(Segment source, Part.Delivery delivery) {
+  synchronized Part addPart(Segment source, Part.Delivery delivery) {
     assert !ended;
     Segment media = source;
     long period = 1;
@@ -63,6 +65,8 @@ final class Playlist {
       media =
           source.isContinuationOf(lastPart.media()) ? source : source.moveAfter(lastPart.media());
       period = lastPart.period() + (source.hasSameInit(lastPart.media()) ? 0 : 1);
+    } else if (replay && source.getStartMs() != 0) {
+      media = source.moveAfter(null);
     }
     if (media.startsWithKeyFrame() || isAtSegmentStart(media.getDurationMs())) {
       closeSegment();
@@ -74,6 +78,7 @@ final class Playlist {
             openPartCount++,
             openPartialNumber,
             period,
+            lastPart != null && period != lastPart.period(),
             media,
             delivery);
     parts.add(lastPart);
@@ -83,6 +88,7 @@ final class Playlist {
     }
     parts.subList(0, parts.size() - getSnapshot().keepLatest(retainedMs).parts().size()).clear();
     notifyAll();
+    return lastPart;
   }
 
   synchronized void markEnded() {
@@ -134,12 +140,18 @@ final class Playlist {
     return getSnapshot();
   }
 
-  private void closeSegment() {
+  synchronized long getOpenSequence() {
+    return openSequence;
+  }
+
+  /** Completes the open HLS segment, unless it is empty. */
+  synchronized void closeSegment() {
     if (openPartCount > 0) {
       openSequence++;
       openPartialNumber += PartialSegment.countPartials(openDurationMs, /* complete= */ true);
       openPartCount = 0;
       openDurationMs = 0;
+      notifyAll();
     }
   }
 }

@@ -232,6 +232,64 @@ class FanServerTest {
   }
 
   @Test
+  void redirectKeepsThePrefixOfAProxy() throws Exception {
+    client.playSegments(segments, 0, 1);
+    assertThat(fetchRecentPath("/phones/7")).matches("/phones/7/recent/[^/]+/index.m3u8");
+  }
+
+  @Test
+  void replaysStartAtTimeZero() throws Exception {
+    client.playSegments(segments, 3, 5);
+    var clip = client.publishClip(1, "goal", "Goal", false);
+    var request = startClipRequest("/clips/goal/index.m3u8");
+    client.deliverClipSegment(clip, 0, segments.get(3));
+    client.deliverClipSegment(clip, 1, segments.get(4));
+    request.get();
+
+    for (String path : List.of("/clips/goal/index.m3u8", fetchRecentPath(""))) {
+      List<String> packets =
+          TestMedia.runFfmpeg(directory, "-copyts -i " + getUrl(path) + " -c copy -f framecrc -");
+      for (String track : List.of("0,", "1,")) {
+        assertThat(packets.stream().filter(line -> line.startsWith(track)).findFirst())
+            .hasValueSatisfying(line -> assertThat(line).matches(track + " +0,.*"));
+      }
+    }
+  }
+
+  @Test
+  void segmentAfterDiscontinuityDecodesWithoutItsMap() throws Exception {
+    client.playSegment(3, FULL, segments.get(3));
+    client.playSegment(4, FULL, restartedSegments.get(0));
+
+    String url = getUrl("/live/segments/" + (fetchFirstSequence() + 1) + ".m4s");
+    assertThat(hashFrames("-i " + url)).isEqualTo(hashSourceFrames(restartedSegments.get(0)));
+  }
+
+  @Test
+  void reloadReturnsAFillerWhileTheCameraPauses() throws Exception {
+    client.playSegments(segments, 0, 1);
+    long fillerSequence = fetchFirstSequence() + 1;
+    client.hlsTimeMs += 5000;
+
+    assertThat(fetchText("/live/index.m3u8?_HLS_msn=" + fillerSequence).body())
+        .containsSubsequence("full main", "paused main");
+    client.playSegments(segments, 3, 5);
+    List<String> expected = new ArrayList<>(hashSourceFrames(segments.get(0)));
+    expected.addAll(Collections.nCopies(10, expected.get(0)));
+    expected.addAll(hashSourceFrames(segments.get(3)));
+    assertThat(hashLiveFrames(expected.size())).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 4000, 200", "1000, 2000, 404", "2100, 4000, 404"})
+  void thumbnailIsAKeyFrameWithinTheClipIfItsInPointWasMissed(
+      int inMs, int outMs, int expectedStatus) throws Exception {
+    client.playSegments(segments, 1, 3);
+    client.publishTrimmedClip(2000, 3, inMs, outMs);
+    assertThat(fetchText("/clips/goal/thumbnail.mp4").statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @Test
   void lateJoinerReceivesSourceBytes() throws Exception {
     client.playSegment(2, SKIPPED, segments.get(2));
     client.playSegment(3, FULL, segments.get(3));
@@ -290,8 +348,7 @@ class FanServerTest {
   @ValueSource(booleans = {true, false})
   void revokedPhoneDiscardsItsCopiesOfVideo(boolean towerConnected) throws Exception {
     client.playSegments(segments, 0, 2);
-    String replayPath =
-        fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    String replayPath = fetchRecentPath("");
     String livePath = "/live/segments/" + fetchFirstSequence() + ".m4s";
     var clip = client.publishClip(1, "goal", "Goal", false);
     var segment = startClipRequest("/clips/goal/segments/1.m4s");
@@ -364,7 +421,7 @@ class FanServerTest {
   @Test
   void refusesRecentSecondsOfStoppedCamera() throws Exception {
     client.playSegments(segments, 0, 2);
-    String path = fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    String path = fetchRecentPath("");
     assertThat(fetchText(path).statusCode()).isEqualTo(200);
     client.publishDirectory(2000, true);
     assertThat(fetchText(path).statusCode()).isEqualTo(404);
@@ -374,8 +431,7 @@ class FanServerTest {
   @CsvSource({"1, 9", "2, 7"})
   void dropsVideoOfCameraThatLeftTheDirectory(long matchId, int streamId) throws Exception {
     client.playSegments(segments, 0, 2);
-    String replayPath =
-        fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    String replayPath = fetchRecentPath("");
     String livePath = "/live/segments/" + fetchFirstSequence() + ".m4s";
 
     client.publishDirectory(
@@ -521,6 +577,12 @@ class FanServerTest {
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build(),
         BodyHandlers.ofString());
+  }
+
+  /** Resolves the redirect as a player does that reaches the server under {@code proxyPrefix}. */
+  private String fetchRecentPath(String proxyPrefix) throws Exception {
+    String location = fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    return URI.create(proxyPrefix + "/live/recent.m3u8").resolve(location).getPath();
   }
 
   private long fetchFirstSequence() throws Exception {

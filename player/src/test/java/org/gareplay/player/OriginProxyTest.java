@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plays the origin's side of each connection byte by byte. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -53,7 +55,7 @@ class OriginProxyTest {
             new OriginConnector(TowerNetwork.DEFAULT, null),
             responseTimeout);
     Router router = new Router();
-    proxy.addRoutes(router);
+    proxy.addRoutes(router, handler -> handler);
     server = new LocalServer("127.0.0.1", 0, router);
   }
 
@@ -78,6 +80,22 @@ class OriginProxyTest {
     try (Socket connection = origin.accept()) {
       answerRequest(connection, 200);
       assertThat(third.get().statusCode()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, streams", "GET, clips?limit=5", "DELETE, clips/a%2Fb", "PUT, a/b/c/d"})
+  void forwardsEveryRouteWithTheTicket(String method, String resource) throws Exception {
+    URI uri = URI.create("http://127.0.0.1:" + server.getPort() + "/api/origin/" + resource);
+    var response =
+        HTTP.sendAsync(
+            HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody()).build(),
+            HttpResponse.BodyHandlers.discarding());
+    origin.setSoTimeout(30_000);
+    try (Socket connection = origin.accept()) {
+      assertThat(answerRequest(connection, 403))
+          .contains(method + " /api/v1/" + resource + " HTTP/1.1", "Authorization: Bearer token");
+      assertThat(response.get().statusCode()).isEqualTo(403);
     }
   }
 

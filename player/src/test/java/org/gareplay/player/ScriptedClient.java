@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.gareplay.client.GaReplayClient;
+import org.gareplay.client.TowerNetwork;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
@@ -38,13 +39,19 @@ final class ScriptedClient implements GaReplayClient {
   volatile boolean enrolled = true;
   volatile String stream = MAIN_STREAM;
   volatile DutyLimits limits = DutyLimits.DEFAULT;
+  volatile long mobileBytes;
+
+  /** The live HLS playlist fills a pause only when a test advances this clock. */
+  volatile long hlsTimeMs;
+
   private volatile PhoneListener listener;
 
   FanServer startServer(int port, URI... originApis) throws IOException {
     return FanServer.start(
         this,
-        new FanServer.Options(
-            "127.0.0.1", port, List.of(originApis), TICKET_TOKEN, stream, limits));
+        new FanServer.Options("127.0.0.1", port, List.of(originApis), TICKET_TOKEN, stream, limits),
+        TowerNetwork.DEFAULT,
+        () -> hlsTimeMs);
   }
 
   static byte[] joinChunk(LayerChunk chunk) {
@@ -243,7 +250,7 @@ final class ScriptedClient implements GaReplayClient {
   @Override
   public CompletableFuture<PhoneStatus> getStatus() {
     return CompletableFuture.completedFuture(
-        new PhoneStatus(enrolled, false, 0, 0, Collections.emptyMap()));
+        new PhoneStatus(enrolled, false, 0, 0, Collections.emptyMap(), mobileBytes));
   }
 
   @Override

@@ -28,11 +28,14 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
 
   /**
-   * Adds a route such as {@code GET /clips/*.mp4}. A {@code *} matches within one path segment, and
-   * a GET route also answers HEAD.
+   * Adds a route such as {@code GET /clips/*.mp4}. A {@code *} matches within one path segment,
+   * {@code **} across them, and a GET route also answers HEAD. The first matching route holds.
    */
   public void addRoute(String template, Handler handler) {
-    String pattern = Pattern.quote(template.replace("/", SEPARATOR)).replace("*", "\\E(.+)\\Q");
+    String pattern =
+        Pattern.quote(template.replace("/", SEPARATOR))
+            .replace("**", "\\E(?s:.+)\\Q")
+            .replace("*", "\\E(.+)\\Q");
     routes.add(new Route(Pattern.compile(pattern), handler));
   }
 

@@ -8,6 +8,18 @@ import java.util.Map;
  * @param block the cluster that the phone belongs to now
  * @param protocolTimeUs the clock of the phone's turns: match time less about one downlink delay
  * @param counters event counts by name, such as dropped frames by cause
+ * @param mobileBytes what counts against {@link DutyLimits#maxMobileBytes}
  */
 public record PhoneStatus(
-    boolean enrolled, boolean head, int block, long protocolTimeUs, Map<String, Long> counters) {}
+    boolean enrolled,
+    boolean head,
+    int block,
+    long protocolTimeUs,
+    Map<String, Long> counters,
+    long mobileBytes) {
+  /** Describes a phone that does not count its mobile data. */
+  public PhoneStatus(
+      boolean enrolled, boolean head, int block, long protocolTimeUs, Map<String, Long> counters) {
+    this(enrolled, head, block, protocolTimeUs, counters, 0);
+  }
+}

@@ -165,6 +165,7 @@ class TowerBudgetTest {
     phone.setDutyLimits(limits);
     network.streamSegments(8);
     assertThat(phone.listOutcomes()).contains(Outcome.FULL).endsWith(Outcome.SKIPPED);
+    assertThat(phone.getStatus().mobileBytes()).isGreaterThanOrEqualTo(60_000);
     if (nextMatch) {
       network.origin.startEmptyMatch();
     }

@@ -65,6 +65,10 @@ public final class DutyBudget {
     mobileBytes += byteCount;
   }
 
+  public long getMobileBytes() {
+    return earlierBytes + mobileBytes;
+  }
+
   public int getBatteryPercent() {
     return (int) (100 * host.getBatteryLevel());
   }
@@ -81,6 +85,6 @@ public final class DutyBudget {
   }
 
   public boolean hasMobileData() {
-    return earlierBytes + mobileBytes < limits.maxMobileBytes();
+    return getMobileBytes() < limits.maxMobileBytes();
   }
 }

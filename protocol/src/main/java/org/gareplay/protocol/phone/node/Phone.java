@@ -549,6 +549,7 @@ public final class Phone implements PhoneNode {
         head.isActive(),
         locality.getBlock(),
         clock.getTimeUs(nowUs),
-        counters.toMap());
+        counters.toMap(),
+        duty.getMobileBytes());
   }
 }
