@@ -13,6 +13,7 @@ import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.MulticastRadio;
 import org.gareplay.client.Radio;
 import org.gareplay.client.VenueProfile;
+import org.gareplay.player.Branding;
 import org.gareplay.player.FanServer;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
@@ -78,8 +79,16 @@ final class PhoneCommand implements Callable<Integer> {
       description = "Serve the fan page and HLS on this loopback port; 0 selects a free one.")
   private @Nullable Integer fanPort;
 
+  @Option(
+      names = "--branding",
+      paramLabel = "DIR",
+      description = "Directory with the branding.json of the fan page.")
+  private @Nullable Path brandingDirectory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Branding branding =
+        brandingDirectory == null ? Branding.DEFAULT : Branding.loadBranding(brandingDirectory);
     VenueProfile venue = ProfileCommand.readProfile(deployment);
     ClientBuilder builder =
         new ClientBuilder(venue, ticketToken, cacheDirectory).setCacheBytes(1_000_000L * cacheMb);
@@ -109,6 +118,7 @@ final class PhoneCommand implements Callable<Integer> {
                         stream,
                         limits,
                         venue.createTlsContext())));
+        server.setBranding(branding);
         printer.output.println(
             "Fan page: " + new Address(Address.LOOPBACK_HOST, server.getPort()).toHttpUri() + "/");
       }

@@ -171,7 +171,11 @@ class LivePageTest extends PageFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"TICKET_REVOKED, revoked your ticket", "TICKET_REJECTED, not valid for this match"})
+  @CsvSource({
+    "TICKET_REVOKED, revoked your ticket",
+    "TICKET_REJECTED, not valid for this match",
+    "UNSUPPORTED_VERSION, Please update this app"
+  })
   void explainsRefusedTicketUntilAnEdgeAcceptsIt(Failure failure, String expectedText) {
     client.playSegments(segments, 0, 2);
     waitForVideo("video.videoWidth === 320");
@@ -266,6 +270,35 @@ class LivePageTest extends PageFixture {
     assertThat(page.locator("#cameras button")).hasAttribute("aria-pressed", "true");
     client.publishDirectory(2000, false);
     page.waitForCondition(() -> client.stream.equals(ScriptedClient.GOAL_STREAM));
+  }
+
+  @Test
+  void watchesAnotherCameraWhileTheFirstOneIsStopped() {
+    client.publishStreams(
+        2000,
+        client.createEntry(ScriptedClient.MAIN_STREAM_ID, ScriptedClient.MAIN_STREAM, true),
+        client.createEntry(ScriptedClient.GOAL_STREAM_ID, ScriptedClient.GOAL_STREAM, false));
+    assertThat(page.locator("#toast")).hasText("The venue has stopped “main”.");
+    assertEquals(ScriptedClient.GOAL_STREAM, client.stream);
+    client.publishDirectory(2000, false);
+    page.waitForCondition(() -> client.stream.equals(ScriptedClient.MAIN_STREAM));
+  }
+
+  @Test
+  void onlyHoldsAndSeeksInApplesBrowsers() {
+    page.addInitScript(
+        """
+        Object.defineProperty(navigator, 'vendor', { value: 'Apple Computer, Inc.' });
+        window.rates = new Set();
+        addEventListener('ratechange', ({ target }) => rates.add(target.playbackRate), true);
+        """);
+    page.reload();
+    client.selectSegmentDuration(200);
+    client.playSegments(shortSegments, 0, 5);
+    waitForVideo("video.playbackRate === 0 && video.currentTime > 0.5");
+    client.playSegments(shortSegments, 5, 30);
+    waitForVideo("video.currentTime > 5.5");
+    assertEquals(List.of(0, 1), page.evaluate("[...rates].sort()"));
   }
 
   /** Replaces the page's player, and plays one group of pictures. Needs {@code npm ci}. */

@@ -217,6 +217,21 @@ class ReplayPageTest extends PageFixture {
   }
 
   @Test
+  void playsThePhonesOwnCopyIfTheCutDoesNotDownload() {
+    acceptCuts();
+    page.clock().install();
+    client.publishClip(1, "cut", Rank.FAN, MAIN_STREAM_ID, new Run(0, 8), 0);
+    client.playSegment(7, FULL, smallSegments.get(0));
+    page.click("#last-ten");
+    page.waitForCondition(() -> client.requestedClips.contains("cut"));
+    page.clock().fastForward(5000);
+
+    assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
+    waitForVideo("video.videoWidth === 160 && video.currentTime > 0.2");
+    page.waitForCondition(() -> client.cancelledClips.contains("cut"));
+  }
+
+  @Test
   void replaysOnlyTheCurrentCameraAfterSwitchIfOriginFails() {
     client.playSegments(segments, 0, 4);
     waitForVideo("video.videoWidth === 320");
@@ -233,6 +248,7 @@ class ReplayPageTest extends PageFixture {
   void endsLastSecondsWhenCameraIsStoppedOrCutIsWithdrawn(boolean stopped, String expectedToast) {
     acceptCuts();
     client.playSegments(segments, 0, 7);
+    waitForVideo("video.currentTime > 12");
     assertEquals(List.of(320, 10), replayLastSeconds(""));
     assertThat(page.locator("#toast")).hasText("Saved to Replays");
     client.publishDirectory(2000, stopped);

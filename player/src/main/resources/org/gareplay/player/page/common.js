@@ -24,15 +24,37 @@ function createQueue() {
 export const enqueueCut = createQueue();
 export const enqueueOriginRead = createQueue();
 
+const hideToast = () => getElement('toast').togglePopover(false);
+
+/** The popover that opens last covers all else, even an element in full screen. */
 export function showToast(message) {
   const toast = getElement('toast');
+  hideToast();
   toast.textContent = message;
-  toast.hidden = false;
+  toast.showPopover();
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (toast.hidden = true), TOAST_DURATION_MS);
+  toastTimer = setTimeout(hideToast, TOAST_DURATION_MS);
 }
 
-export const removeNotice = (subject) => [...getElement('notices').children].find(({ dataset }) => dataset.subject === subject)?.remove();
+/** Removes the notice about subject, and its toast. */
+export function removeNotice(subject) {
+  const notice = [...getElement('notices').children].find(({ dataset }) => dataset.subject === subject);
+  if (notice?.querySelector('p').textContent === getElement('toast').textContent) hideToast();
+  notice?.remove();
+}
+
+/** Fills an element with a button for each { name, title }. A tap calls onSelect with the name. */
+export function renderChoices(id, choices, selectedName, onSelect) {
+  const container = getElement(id);
+  const key = JSON.stringify(choices.map(({ name, title }) => [name, title]));
+  if (container.dataset.key !== key) {
+    container.dataset.key = key;
+    const createButton = ({ name, title }) =>
+      Object.assign(document.createElement('button'), { className: 'chip', textContent: title, onclick: () => onSelect(name) });
+    container.replaceChildren(...choices.map(createButton));
+  }
+  choices.forEach(({ name }, index) => container.children[index].setAttribute('aria-pressed', name === selectedName));
+}
 
 /**
  * Adds a message that stays until the fan dismisses it or a newer one has the same subject, and

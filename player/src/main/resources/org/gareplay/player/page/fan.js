@@ -1,5 +1,6 @@
 import { findSubscribed, getPlayableStream, listCameras, renderCameras, selectStream } from './cameras.js';
 import { callApi, getElement, setText, showToast } from './common.js';
+import { MomentOffer, convertPositionMs, renderAngles, selectFirstVideo } from './moments.js';
 import { Player } from './player.js';
 import { ReplaySource } from './replay-source.js';
 import { ReplayList } from './replays.js';
@@ -11,6 +12,8 @@ const POLL_INTERVAL_MS = 500;
 const OVERLAY_INTERVAL_MS = 100;
 const STALL_NOTICE_MS = 1000;
 const LOADING_NOTICE_MS = 300;
+/** After waiting this long for the origin's cut, “Last 10 seconds” plays the phone's own copy. */
+const CUT_TIMEOUT_MS = 5000;
 const SLOW_MOTION_RATE = 0.25;
 const QUALITY_LABELS = {
   reduced: translate('Lower quality'),
@@ -20,13 +23,15 @@ const QUALITY_LABELS = {
 const FAILURE_NOTICES = {
   TICKET_REJECTED: translate('Your ticket is not valid for this match. It may belong to another match or venue.'),
   TICKET_REVOKED: translate('The venue has revoked your ticket. Please contact the ticket office.'),
-  UNSUPPORTED_VERSION: translate('This app does not match the venue’s version. Please update it.'),
+  UNSUPPORTED_VERSION: translate('Please update this app. Its version does not match the venue’s.'),
   WRONG_ORIGIN_KEY: translate('This video is not signed with the venue’s key.'),
 };
 
 const video = getElement('video');
-const player = new Player(video, () => checkReplay(translate('This replay is not available right now.')));
-const replayList = new ReplayList((clip) => showReplay(ReplaySource.fromClip(clip)));
+const player = new Player(video, getElement('held-picture'), () => playOwnCopy() || checkReplay(translate('This replay is not available right now.')));
+const showClip = (clip) => showReplay(ReplaySource.fromClip(clip, selectFirstVideo(clip)));
+const replayList = new ReplayList(showClip);
+const momentOffer = new MomentOffer(showClip);
 let state = null;
 let connected = false;
 let replay = null;
@@ -66,6 +71,23 @@ function showReplay(source) {
 
 const showLive = () => showReplay(null);
 
+function selectAngle(name) {
+  const previous = replay;
+  const angle = previous.clip.moment.angles.find((other) => other.name === name);
+  if (!angle || name === previous.video.name) return;
+  replay = ReplaySource.fromClip(previous.clip, angle);
+  previous.cancelDownload(replay);
+  player.changeAngle(replay.description, (positionMs) => convertPositionMs(positionMs, previous.video, angle));
+  renderOverlay();
+}
+
+/** Returns whether the phone's own copy has replaced a cut that does not arrive. */
+function playOwnCopy() {
+  const replaced = replay?.switchToOwnCopy();
+  if (replaced) player.playReplay(replay.description);
+  return replaced;
+}
+
 /** Ends the replay if the venue no longer allows it, or else if there is a defaultReason. */
 async function checkReplay(defaultReason) {
   const checked = replay;
@@ -95,6 +117,8 @@ function renderOverlay() {
   getElement('mode').classList.toggle('replaying', !player.live);
   setText('quality', player.live && !notice ? (QUALITY_LABELS[state.outcome] ?? '') : '');
   setText('replay-title', replay?.title ?? '');
+  renderAngles(replay, selectAngle);
+  momentOffer.renderOffer(replay, player.hasPicture());
   getElement('slow-motion').setAttribute('aria-pressed', video.playbackRate === SLOW_MOTION_RATE);
   getElement('last-ten').disabled = !player.live || !player.hasPicture() || Boolean(state?.failure);
 }
@@ -133,10 +157,11 @@ async function refreshState() {
   }
   setText('role', state.failure ? translate('No access') : state.head ? translate('Relaying for your block') : translate('Phone-to-phone'));
   getElement('open-share').disabled = !state.sharing_available || state.failure !== null;
+  getElement('leave').hidden = !state.leave_available;
   renderCameras(state, selectCamera);
   renderFeedState(state.streams);
   await checkReplay();
-  await replayList.updateRows(state);
+  momentOffer.updateClips(await replayList.updateRows(state));
 }
 
 function queueRefresh() {
@@ -156,7 +181,7 @@ video.onvolumechange = () => getElement('sound').setAttribute('aria-pressed', !v
 getElement('sound').onclick = () => (video.muted = !video.muted);
 getElement('fullscreen').hidden = !document.fullscreenEnabled;
 getElement('fullscreen').onclick = () =>
-  document.fullscreenElement ? document.exitFullscreen() : getElement('player').requestFullscreen();
+  document.fullscreenElement ? document.exitFullscreen() : getElement('stage').requestFullscreen();
 getElement('back-to-live').onclick = showLive;
 getElement('slow-motion').onclick = () => {
   video.playbackRate = video.playbackRate === SLOW_MOTION_RATE ? 1 : SLOW_MOTION_RATE;
@@ -169,5 +194,8 @@ addEventListener('popstate', handleHistoryChange);
 addEventListener('pagehide', () => replay?.cancelDownload(null));
 initialiseSharing();
 initialiseSettings();
-setInterval(renderOverlay, OVERLAY_INTERVAL_MS);
+setInterval(() => {
+  if (player.getWaitingMs() > CUT_TIMEOUT_MS) playOwnCopy();
+  renderOverlay();
+}, OVERLAY_INTERVAL_MS);
 pollState();

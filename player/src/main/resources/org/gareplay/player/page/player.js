@@ -11,7 +11,8 @@ const MARGIN_S = 0.07;
 const DEAD_BAND_S = 0.025;
 const RATE_STEP = 0.05;
 const LAG_PER_RATE_STEP_S = 0.1;
-const MAX_RATE_CORRECTION = 0.25;
+/** Apple's browsers stutter at each change of rate (WebKit bug 208142), so they only hold and seek. */
+const MAX_RATE_CORRECTION = navigator.vendor.startsWith('Apple') ? 0 : 0.25;
 /** A larger lag takes too long to recover by playing faster. */
 const SEEK_THRESHOLD_S = 0.8;
 /** Live video is removed from the browser's buffer after this long. */
@@ -25,6 +26,8 @@ export class Player {
   live = true;
 
   #video;
+  /** A canvas that covers the video with its last picture during a change of angle. */
+  #heldPicture;
   #onReplayError;
   #loading = new AbortController();
   #replay = null;
@@ -32,8 +35,9 @@ export class Player {
   #progressAtMs = -Infinity;
   #waitingSinceMs = 0;
 
-  constructor(video, onReplayError) {
+  constructor(video, heldPicture, onReplayError) {
     this.#video = video;
+    this.#heldPicture = heldPicture;
     this.#onReplayError = onReplayError;
     ['seeking', 'waiting'].forEach((type) => video.addEventListener(type, () => (this.#waitingSinceMs = performance.now())));
     video.addEventListener('timeupdate', () => {
@@ -53,9 +57,11 @@ export class Player {
   }
 
   /** Plays from in_ms to out_ms of the replay under path. Takes these fields or a promise of them. */
-  async playReplay(description) {
+  async playReplay(description, { positionMs = 0, rate = 1, paused = false } = {}) {
     const signal = this.#resetVideo(false);
     const video = this.#video;
+    video.defaultPlaybackRate = video.playbackRate = rate;
+    video.autoplay = !paused;
     video.addEventListener('error', this.#onReplayError, { signal });
     // Creating the native controls blocks the main thread, so it follows the first frame.
     video.addEventListener('loadeddata', () => (video.controls = true), { signal });
@@ -63,20 +69,38 @@ export class Player {
       const replay = await description;
       signal.throwIfAborted();
       this.#replay = replay;
+      this.#waitingSinceMs = performance.now();
       if (replay.in_ms > 0) {
         // The native controls restart at time 0.
         const skipToInPoint = () => Math.round(1000 * video.currentTime) < replay.in_ms && (video.currentTime = replay.in_ms / 1000);
         ['loadedmetadata', 'seeking'].forEach((type) => video.addEventListener(type, skipToInPoint, { signal }));
       }
-      if (canLoadParts) {
-        const loader = new PartLoader(video, signal);
-        await Promise.all([loader.setDurationS(replay.out_ms / 1000), loader.loadParts(replay.path)]);
-      } else {
-        video.src = `${replay.path}/index.m3u8`;
-      }
+      const loader = canLoadParts ? new PartLoader(video, signal) : null;
+      if (!loader) video.src = `${replay.path}/index.m3u8`;
+      video.currentTime = positionMs / 1000;
+      if (!paused) video.play().catch(() => {}); // Rejected if the fan leaves the replay first.
+      if (loader) await Promise.all([loader.setDurationS(replay.out_ms / 1000), loader.loadParts(replay.path)]);
     } catch {
       if (!signal.aborted) this.#onReplayError();
     }
+  }
+
+  /**
+   * Replaces the replay with another angle, at the same rate and at the position that
+   * convertPositionMs returns for the current one. After the end, the other angle plays whole.
+   */
+  changeAngle(description, convertPositionMs) {
+    const video = this.#video;
+    const canvas = this.#heldPicture;
+    const { currentTime, playbackRate: rate, paused, ended } = video;
+    const hadPicture = this.hasPicture();
+    if (canvas.hidden && hadPicture) {
+      Object.assign(canvas, { width: video.videoWidth, height: video.videoHeight }).getContext('2d').drawImage(video, 0, 0);
+    }
+    this.playReplay(description, ended ? { rate } : { rate, paused, positionMs: convertPositionMs(1000 * currentTime) });
+    canvas.hidden = !hadPicture;
+    const showVideo = () => (canvas.hidden ||= !video.seeking);
+    ['loadeddata', 'seeked'].forEach((type) => video.addEventListener(type, showVideo, { signal: this.#loading.signal }));
   }
 
   /** Plays the replay from its in point, at the current rate. */
@@ -87,8 +111,7 @@ export class Player {
     const inS = this.#replay.in_ms / 1000;
     if (canLoadParts && buffered.length > 0 && buffered.start(0) > inS + DEAD_BAND_S) {
       // The browser has evicted the start of a long replay.
-      this.playReplay(this.#replay);
-      video.playbackRate = playbackRate;
+      this.playReplay(this.#replay, { rate: playbackRate });
     } else {
       video.currentTime = inS;
       video.play().catch(() => {}); // Rejected if the fan leaves the replay first.
@@ -96,7 +119,7 @@ export class Player {
   }
 
   hasPicture() {
-    return this.#video.videoWidth > 0;
+    return this.#video.videoWidth > 0 || !this.#heldPicture.hidden;
   }
 
   /** Returns for how long the playhead has not advanced; infinite before it first does. */
@@ -107,7 +130,8 @@ export class Player {
   /** Returns for how long the video at the playhead has been missing. */
   getWaitingMs() {
     const { seeking, paused, readyState } = this.#video;
-    return seeking || (!paused && readyState < HTMLMediaElement.HAVE_FUTURE_DATA) ? performance.now() - this.#waitingSinceMs : 0;
+    const requiredState = paused ? HTMLMediaElement.HAVE_CURRENT_DATA : HTMLMediaElement.HAVE_FUTURE_DATA;
+    return seeking || readyState < requiredState ? performance.now() - this.#waitingSinceMs : 0;
   }
 
   /** Returns how far the picture is behind the newest video that the browser has. */
@@ -125,7 +149,9 @@ export class Player {
     this.#replay = null;
     this.#lastTimeS = 0;
     this.#progressAtMs = -Infinity;
-    this.#video.controls = false;
+    this.#waitingSinceMs = performance.now();
+    this.#heldPicture.hidden = true;
+    Object.assign(this.#video, { controls: false, autoplay: true, defaultPlaybackRate: 1 });
     this.#video.removeAttribute('src');
     this.#video.load();
     return this.#loading.signal;

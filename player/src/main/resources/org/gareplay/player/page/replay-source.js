@@ -20,16 +20,19 @@ export class ReplaySource {
   title;
   /** A promise of what Player.playReplay takes. */
   description;
+  /** A listed replay's row in the phone's API, and the video that plays: its angle, or that row. */
+  clip = null;
+  video = null;
 
   /** The directories whose withdrawal ends this replay. */
   #paths = [];
   #downloadPath = null;
-  #listed = false;
+  /** The phone's own short copy, while the origin's cut plays instead. */
+  #ownCopy = null;
 
-  static fromClip({ name, title, in_ms, duration_ms }) {
-    const source = new ReplaySource();
-    source.title = title || name;
-    source.#listed = true;
+  static fromClip(clip, video) {
+    const { name, in_ms, duration_ms } = video;
+    const source = Object.assign(new ReplaySource(), { clip, video, title: clip.title || clip.name });
     source.#downloadPath = getClipPath(name);
     source.#paths.push(source.#downloadPath);
     source.description = Promise.resolve({ path: source.#downloadPath, in_ms, out_ms: in_ms + duration_ms });
@@ -44,10 +47,13 @@ export class ReplaySource {
     return source;
   }
 
-  /** Updates the title. Returns why the venue no longer allows this replay, if it does not. */
+  /** Updates the title and the angles. Returns why the venue no longer allows this replay, if it does not. */
   async refreshStatus() {
     const statuses = await Promise.all(this.#paths.map((path) => fetchStatus(path)));
-    if (this.#listed && statuses[0].title) this.title = statuses[0].title;
+    if (this.clip && statuses[0].availability === 'playable') {
+      this.clip = await callApi('GET', `clips/${encodeURIComponent(this.video.name)}`);
+      this.title = this.clip.title || this.clip.name;
+    }
     return statuses.map(({ availability }) => END_REASONS[availability]).findLast(Boolean);
   }
 
@@ -58,15 +64,30 @@ export class ReplaySource {
     fetch(this.#downloadPath, { method: 'DELETE', keepalive: true }).catch(() => {});
   }
 
+  /** Replaces the origin's cut with the phone's own copy. Returns false if no cut is playing. */
+  switchToOwnCopy() {
+    if (this.#ownCopy === null) return false;
+    this.cancelDownload(null);
+    this.description = Promise.resolve(this.#describeCopy(this.#ownCopy));
+    this.#ownCopy = this.#downloadPath = null;
+    return true;
+  }
+
+  #describeCopy({ path, duration_ms, complete }) {
+    if (!complete) this.title = translate('Last {seconds} s on this phone', { seconds: Math.max(1, Math.round(duration_ms / 1000)) });
+    return { path, in_ms: 0, out_ms: duration_ms };
+  }
+
   /** Plays the phone's own copy at once. Just after a camera switch that is too short, so the cut plays. */
   async #openLastSeconds(stream, behindMs, canSave) {
     const copy = await callApi('POST', `recent?${new URLSearchParams({ stream, behind_ms: behindMs })}`);
     this.#paths.push(copy.path);
     const saving = canSave ? this.#saveCut(stream, copy.last_segment) : null;
     const cut = copy.complete ? null : await this.#awaitEntry(await Promise.race([saving, waitMs(SAVE_TIMEOUT_MS)]), copy.last_segment);
-    if (cut) this.#downloadPath = cut.path;
-    else if (!copy.complete) this.title = translate('Last {seconds} s on this phone', { seconds: Math.max(1, Math.round(copy.duration_ms / 1000)) });
-    return cut ?? { path: copy.path, in_ms: 0, out_ms: copy.duration_ms };
+    if (!cut) return this.#describeCopy(copy);
+    this.#downloadPath = cut.path;
+    this.#ownCopy = copy;
+    return cut;
   }
 
   /** Returns the directory of the origin's clip, or null if there is none. */

@@ -1,4 +1,5 @@
 import { callApi, createFromTemplate, enqueueOriginRead, getElement } from './common.js';
+import { selectFirstVideo } from './moments.js';
 import { translate } from './translate.js';
 
 const HEADINGS_BY_RANK = { pinned: translate('Pinned'), official: translate('Official'), fan: translate('From fans') };
@@ -23,7 +24,7 @@ function createOriginImage(url) {
   const observer = new IntersectionObserver((entries) => {
     if (!entries.some(({ isIntersecting }) => isIntersecting)) return;
     observer.disconnect();
-    enqueueOriginRead(() => image.isConnected && Object.assign(image, { src: url }).decode()).catch(() => {});
+    enqueueOriginRead(() => image.isConnected && Object.assign(image, { src: url }).decode()).catch(() => (image.hidden = true));
   });
   observer.observe(image);
   return image;
@@ -37,6 +38,7 @@ function formatDuration(durationMs) {
 /** The replays of one rank. Rows are reused, so that an update reloads no thumbnail. */
 class ReplayGroup {
   section = createFromTemplate('replay-group-template');
+  clips = [];
 
   #rank;
   #onSelect;
@@ -53,13 +55,15 @@ class ReplayGroup {
   }
 
   async updateRows(state, useOrigin) {
-    const key = [state.started_at_ms, state.catalogue_version, this.#limit, useOrigin].join();
+    // A higher data limit retries the thumbnails that the phone has refused.
+    const originKey = useOrigin && state.settings.max_mobile_bytes;
+    const key = [state.started_at_ms, state.catalogue_version, this.#limit, originKey].join();
     if (key === this.#renderedKey) return;
     const { clips, has_more } = await callApi('GET', `clips?rank=${this.#rank}&limit=${this.#limit}`);
     const previousRows = this.#rows;
     this.#rows = new Map(
       clips.map((clip) => {
-        const rowKey = JSON.stringify([clip, useOrigin]);
+        const rowKey = JSON.stringify([clip, !selectFirstVideo(clip).has_thumbnail && originKey]);
         return [rowKey, previousRows.get(rowKey) ?? this.#createRow(clip, useOrigin)];
       }),
     );
@@ -71,6 +75,7 @@ class ReplayGroup {
     });
     this.section.hidden = clips.length === 0;
     this.section.querySelector('.more').hidden = !has_more;
+    this.clips = clips;
     this.#renderedKey = key;
   }
 
@@ -78,7 +83,9 @@ class ReplayGroup {
     const row = createFromTemplate('replay-template');
     row.querySelector('.title').textContent = clip.title || clip.name;
     row.querySelector('time').textContent = formatDuration(clip.duration_ms);
-    row.querySelector('.thumbnail').prepend(createThumbnail(clip, useOrigin));
+    row.querySelector('.thumbnail').prepend(createThumbnail(selectFirstVideo(clip), useOrigin));
+    const count = clip.moment?.angles.length;
+    if (count > 1) row.querySelector('.angle-count').textContent = translate('{count} angles', { count });
     row.querySelector('button').onclick = () => this.#onSelect(clip);
     return row;
   }
@@ -93,11 +100,13 @@ export class ReplayList {
     getElement('replays').append(...this.#groups.map(({ section }) => section));
   }
 
+  /** Returns the listed clips. */
   async updateRows(state) {
     // Off by default: it fills every row, but costs each phone one tower download per clip.
     // See journal/fan-page-tower-load.md.
     const useOrigin = getElement('all-thumbnails').checked;
     await Promise.all(this.#groups.map((group) => group.updateRows(state, useOrigin)));
     getElement('no-replays').hidden = this.#groups.some(({ section }) => !section.hidden);
+    return this.#groups.flatMap(({ clips }) => clips);
   }
 }

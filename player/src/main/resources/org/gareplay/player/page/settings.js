@@ -1,9 +1,10 @@
-import { callApi, getElement, showNotice, showToast } from './common.js';
+import { callApi, getElement, removeNotice, showNotice, showToast } from './common.js';
 import { translate } from './translate.js';
 
 const LIMITS_KEY = 'gareplay.limits.v1';
 const THUMBNAILS_KEY = 'gareplay.all-thumbnails.v1';
 const BYTES_PER_MB = 1e6;
+const NOTICE_SUBJECT = 'settings';
 
 const dialog = getElement('settings');
 const headDuty = getElement('head-duty');
@@ -46,13 +47,14 @@ async function saveLimits() {
     await sendLimits(sent);
     confirmedLimits = sent;
     const rule = findBrokenRule();
+    if (!rule) removeNotice(NOTICE_SUBJECT);
     if (!edited && sent === limits) showStatus(rule ? translate('Not saved: {rule}', { rule }) : translate('Saved'));
   } catch (error) {
     if (sent !== limits) return; // A later save includes these values.
     limits = confirmedLimits;
     headDuty.checked = limits.head_duty_allowed;
     showStatus(translate('Not applied: {reason}', { reason: error.message }));
-    if (!dialog.open) showNotice(translate('Your settings were not applied: {reason}', { reason: error.message }));
+    if (!dialog.open) showNotice(translate('Your settings were not applied: {reason}', { reason: error.message }), NOTICE_SUBJECT);
     storeLimits(limits);
   }
 }
@@ -69,7 +71,7 @@ async function openSettings() {
 
 function reportInvalidField() {
   const rule = findBrokenRule();
-  if (rule) showNotice(translate('Not saved: {rule}', { rule }));
+  if (rule) showNotice(translate('Not saved: {rule}', { rule }), NOTICE_SUBJECT);
 }
 
 /** Applies the fan's saved limits, which a restarted phone process has lost. */
@@ -81,6 +83,8 @@ export async function restoreLimits() {
 export function initialiseSettings() {
   getElement('open-settings').onclick = () =>
     openSettings().catch(() => showToast(translate('Settings are not available until the phone answers.')));
+  // The app closes the server, possibly before it answers.
+  getElement('leave').onclick = () => callApi('POST', 'leave').catch(() => {});
   dialog.onclose = reportInvalidField;
   headDuty.onchange = minBattery.onchange = maxData.onchange = saveLimits;
   minBattery.oninput = maxData.oninput = () => {
