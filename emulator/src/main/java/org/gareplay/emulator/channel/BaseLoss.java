@@ -16,7 +16,7 @@ final class BaseLoss {
   private final double[] transitionUs;
   private final long[] badMask;
 
-  /** The phones whose losses are independent per frame. */
+  /** The phones whose losses are independent per transmission. */
   private final long[] independentMask;
 
   /** The earliest of {@link #transitionUs} in each word of the masks. */
@@ -49,18 +49,18 @@ final class BaseLoss {
   }
 
   /**
-   * Returns one word of the mask of phones that lose the frame that ends at {@code timeUs}.
+   * Returns one word of the mask of phones that lose the transmission that ends at {@code timeUs}.
    *
-   * @param frameKey the key of the draws for losses that are independent per frame
+   * @param lossKey the key of the draws for losses that are independent per transmission
    */
-  long getLostMask(int word, long timeUs, long frameKey) {
+  long getLostMask(int word, long timeUs, long lossKey) {
     if (timeUs >= wordTransitionUs[word]) {
       advanceStates(word, (double) timeUs);
     }
     long lost = badMask[word];
     for (long bits = independentMask[word]; bits != 0; bits &= bits - 1) {
       int index = BitMasks.getLowestIndex(word, bits);
-      double uniform = CounterRandom.drawUniform(frameKey, firstPhone + index);
+      double uniform = CounterRandom.drawUniform(lossKey, firstPhone + index);
       lost |= BitMasks.getSignBit(uniform - shares[index]) << index;
     }
     return lost;

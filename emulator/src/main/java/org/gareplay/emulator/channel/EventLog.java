@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The events of the current window, preceded by the older events that overlap a frame still on the
- * air. The MAC appends to it, and all partitions read it.
+ * The events of the current window, preceded by the older events that overlap a transmission still
+ * on the air. The MAC appends to it, and all partitions read it.
  */
 final class EventLog {
   private final List<AirEvent> events = new ArrayList<>();
@@ -18,7 +18,7 @@ final class EventLog {
     int count = 0;
     while (count < events.size() && events.get(count).timeUs() < retainFromUs) {
       AirEvent event = events.get(count++);
-      if (event.isEnd()) {
+      if (!event.isStart()) {
         signalIndexes.clear(event.transmission().signalIndex);
       }
     }

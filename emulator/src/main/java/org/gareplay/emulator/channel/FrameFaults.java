@@ -13,12 +13,12 @@ final class FrameFaults {
   /** One call of {@link FrameSink#onFrame}. */
   record Delivery(int receiver, long timeUs, Frame frame, float rssiDbm) {}
 
-  private record LateDelivery(long dueUs, Delivery original) {}
+  private record LateDelivery(long dueUs, long sequence, Delivery original) {}
 
   private final PriorityQueue<LateDelivery> lateDeliveries =
       new PriorityQueue<>(
-          Comparator.comparingLong(LateDelivery::dueUs)
-              .thenComparingLong(late -> late.original().timeUs()));
+          Comparator.comparingLong(LateDelivery::dueUs).thenComparingLong(LateDelivery::sequence));
+  private long lateCount;
 
   /** Returns a sink that applies the configured faults to one frame's deliveries. */
   FrameSink wrapSink(FrameSink sink, ChannelSettings settings, long frameKey) {
@@ -43,7 +43,7 @@ final class FrameFaults {
     }
     if (random.nextDouble() < settings.lateShare()) {
       long dueUs = delivery.timeUs() + random.nextLong(MIN_LATE_US, MAX_LATE_US);
-      lateDeliveries.add(new LateDelivery(dueUs, delivery));
+      lateDeliveries.add(new LateDelivery(dueUs, lateCount++, delivery));
     }
   }
 

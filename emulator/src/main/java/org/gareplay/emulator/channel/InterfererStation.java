@@ -43,6 +43,6 @@ final class InterfererStation extends Station {
     remainingUs -= durationUs;
     readyUs = remainingUs > 0 ? nowUs + durationUs : Math.max(nowUs + durationUs, nextBurstUs);
     return new Transmission.Waveform(
-        new Frame[0], new int[] {durationUs}, Decibels.toLinear(interferer.powerDbm()), 0, 1);
+        new Frame[0], durationUs, Decibels.toLinear(interferer.powerDbm()), 0, 1);
   }
 }

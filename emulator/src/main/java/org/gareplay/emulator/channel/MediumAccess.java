@@ -63,9 +63,7 @@ final class MediumAccess {
   void runWindow(long startUs, long endUs) {
     long retainFromUs = Long.MAX_VALUE;
     for (AirEvent event : frameEnds) {
-      long frameStartUs =
-          event.timeUs() - event.transmission().getFrameDurationUs(event.frameIndex());
-      retainFromUs = Math.min(retainFromUs, frameStartUs - Transmission.HEADER_US);
+      retainFromUs = Math.min(retainFromUs, event.transmission().startUs);
     }
     environment.eventLog.startWindow(retainFromUs);
     while (!changedStations.isEmpty()) {
@@ -117,9 +115,9 @@ final class MediumAccess {
       Transmission transmission =
           new Transmission(
               environment.config.seed(), signalIndex, station, nowUs, station.takeWaveform(nowUs));
-      AirEvent event = new AirEvent(nowUs, transmission, AirEvent.START);
+      AirEvent event = new AirEvent(nowUs, transmission, /* isStart= */ true);
       receivers.startSignal(environment.eventLog.appendEvent(event), index);
-      frameEnds.add(event.createNext());
+      frameEnds.add(new AirEvent(transmission.endUs, transmission, /* isStart= */ false));
       updateCarriers(nowUs);
     }
     cacheStation(index);
@@ -128,12 +126,8 @@ final class MediumAccess {
   private void endFrame() {
     AirEvent event = frameEnds.remove();
     receivers.finishFrame(environment.eventLog.appendEvent(event));
-    if (event.isEnd()) {
-      receivers.endSignal(event.transmission(), event.transmission().station.accessIndex);
-      updateCarriers(event.timeUs());
-    } else {
-      frameEnds.add(event.createNext());
-    }
+    receivers.endSignal(event.transmission(), event.transmission().station.accessIndex);
+    updateCarriers(event.timeUs());
   }
 
   private void updateCarriers(long nowUs) {

@@ -30,6 +30,9 @@ final class Partition {
   private final Environment environment;
   private final int firstNode;
 
+  /** The receivers that get the frames of the transmission that just ended. */
+  private final long[] delivered;
+
   Partition(Environment environment, int firstNode, double[] xM, double[] yM) {
     this.environment = environment;
     this.firstNode = firstNode;
@@ -41,6 +44,7 @@ final class Partition {
     heardTime = new IntervalUnion(xM.length);
     controlTime = new IntervalUnion(xM.length);
     rssiBiasesDb = new float[xM.length];
+    delivered = BitMasks.createMask(xM.length);
   }
 
   void runWindow(long endUs, FrameSink sink) {
@@ -60,10 +64,8 @@ final class Partition {
         recordHeard(transmission);
       } else {
         receivers.finishFrame(eventIndex);
-        deliverDecoded(event, sink);
-        if (event.isEnd()) {
-          receivers.endSignal(transmission, senderIndex);
-        }
+        deliverDecoded(transmission, sink);
+        receivers.endSignal(transmission, senderIndex);
       }
     }
     deliverLateFrames(endUs, sink);
@@ -85,60 +87,65 @@ final class Partition {
     controlTime.addInterval(receivers.heard, startUs, startUs + transmission.controlUs);
   }
 
-  private void deliverDecoded(AirEvent event, FrameSink sink) {
-    ReceiverBank.Signal signal = receivers.getSignal(event.transmission().signalIndex);
-    long timeUs = event.timeUs();
-    boolean hasRssi = environment.profile.rssi();
+  private void deliverDecoded(Transmission transmission, FrameSink sink) {
+    ReceiverBank.Signal signal = receivers.getSignal(transmission.signalIndex);
+    long lossKey = CounterRandom.hash(transmission.getPayloadKey(), BASE_LOSS_COUNTER);
     for (int word = 0; word < signal.near.length; word++) {
-      if ((receivers.decoded[word] | signal.near[word]) == 0) {
-        continue;
-      }
-      long kept = ~baseLoss.getLostMask(word, timeUs, getFrameKey(event, BASE_LOSS_COUNTER));
-      countCollisions(event, word, signal.near[word] & kept, signal.powersMw);
-      long delivered = receivers.decoded[word] & kept;
-      deliveryCount += Long.bitCount(delivered);
-      Frame frame = event.transmission().frames[event.frameIndex()];
-      FrameSink target =
-          faults.wrapSink(sink, environment.settings, getFrameKey(event, FAULT_COUNTER));
-      for (long bits = delivered; bits != 0; bits &= bits - 1) {
+      long kept =
+          (receivers.decoded[word] | signal.near[word]) == 0
+              ? 0
+              : ~baseLoss.getLostMask(word, transmission.endUs, lossKey);
+      countCollisions(transmission, word, signal.near[word] & kept, signal.powersMw);
+      delivered[word] = receivers.decoded[word] & kept;
+    }
+    for (int frameIndex = 0; frameIndex < transmission.frames.length; frameIndex++) {
+      long faultKey = CounterRandom.hash(transmission.getFrameKey(frameIndex), FAULT_COUNTER);
+      deliverFrame(
+          transmission.frames[frameIndex],
+          transmission.endUs,
+          signal.powersMw,
+          faults.wrapSink(sink, environment.settings, faultKey));
+    }
+  }
+
+  private void deliverFrame(Frame frame, long timeUs, double[] powersMw, FrameSink sink) {
+    boolean hasRssi = environment.profile.rssi();
+    for (int word = 0; word < delivered.length; word++) {
+      deliveryCount += Long.bitCount(delivered[word]);
+      for (long bits = delivered[word]; bits != 0; bits &= bits - 1) {
         int index = getLowestIndex(word, bits);
         float rssiDbm =
             hasRssi
-                ? Decibels.fromLinear(signal.powersMw[index]) + rssiBiasesDb[index]
+                ? Decibels.fromLinear(powersMw[index]) + rssiBiasesDb[index]
                 : RadioProfile.NO_RSSI;
-        target.onFrame(firstNode + index, timeUs, frame, rssiDbm);
+        sink.onFrame(firstNode + index, timeUs, frame, rssiDbm);
       }
     }
   }
 
-  private void countCollisions(AirEvent event, int word, long candidates, double[] powersMw) {
-    nearReceptionCount += Long.bitCount(candidates & receivers.decoded[word]);
+  private void countCollisions(
+      Transmission transmission, int word, long candidates, double[] powersMw) {
+    long frameCount = transmission.frames.length;
+    nearReceptionCount += frameCount * Long.bitCount(candidates & receivers.decoded[word]);
     for (long bits = candidates & ~receivers.decoded[word]; bits != 0; bits &= bits - 1) {
       int index = getLowestIndex(word, bits);
-      if (receivers.isEnabled(index) && decodesAlone(event, index, powersMw[index])) {
-        nearReceptionCount++;
-        collisionCount++;
+      if (receivers.isEnabled(index) && decodesAlone(transmission, index, powersMw[index])) {
+        nearReceptionCount += frameCount;
+        collisionCount += frameCount;
       }
     }
   }
 
-  /** Returns whether the frame decodes against noise alone, with the receiver's own draw. */
-  private boolean decodesAlone(AirEvent event, int index, double powerMw) {
-    Transmission transmission = event.transmission();
+  /** Returns whether the payload decodes against noise alone, with the receiver's own draw. */
+  private boolean decodesAlone(Transmission transmission, int index, double powerMw) {
     double inverseSnr = environment.thresholds.noiseMw() / powerMw;
     if (inverseSnr * ErrorModel.getErrorFreeSinr(transmission.curveOffset) < 1) {
       return true;
     }
     double hazardPerUs = ErrorModel.getHazardPerUs(transmission.curveOffset, inverseSnr);
-    int durationUs = transmission.getFrameDurationUs(event.frameIndex());
     return ErrorModel.isDecoded(
-        hazardPerUs * durationUs * transmission.widthFactor,
-        CounterRandom.drawUniform(
-            transmission.getRandomKey(event.frameIndex()), firstNode + index));
-  }
-
-  private static long getFrameKey(AirEvent event, int counter) {
-    return CounterRandom.hash(event.transmission().getRandomKey(event.frameIndex()), counter);
+        hazardPerUs * transmission.getPayloadDurationUs() * transmission.widthFactor,
+        CounterRandom.drawUniform(transmission.getPayloadKey(), firstNode + index));
   }
 
   private void deliverLateFrames(long beforeUs, FrameSink sink) {

@@ -107,24 +107,23 @@ final class PhoneStation extends Station {
     Frame first = queue.getFirst().frame();
     Rate rate = profile.limitRate(first.rate());
     Frame[] frames = new Frame[profile.getAggregation()];
-    int[] endOffsetsUs = new int[frames.length];
     int frameCount = 0;
     int psduBytes = 0;
     do {
       Frame frame = queue.removeFirst().frame();
       psduBytes += frame.sizeBytes() + environment.config.headerBytes();
-      frames[frameCount] = frame;
-      endOffsetsUs[frameCount++] = profile.getAirtimeUs(rate, psduBytes);
+      frames[frameCount++] = frame;
       startTimesUs.add(nowUs);
       readyUs = queue.isEmpty() ? NEVER_US : Math.max(nowUs, queue.getFirst().readyUs());
     } while (frameCount < frames.length
         && readyUs == nowUs
         && profile.limitRate(queue.getFirst().frame().rate()) == rate
         && limitPowerDbm(queue.getFirst().frame()) == limitPowerDbm(first));
-    transmitUs += endOffsetsUs[frameCount - 1];
+    int durationUs = profile.getAirtimeUs(rate, psduBytes);
+    transmitUs += durationUs;
     return new Transmission.Waveform(
         Arrays.copyOf(frames, frameCount),
-        Arrays.copyOf(endOffsetsUs, frameCount),
+        durationUs,
         isTransmitCut ? 0 : getRadiatedMw(limitPowerDbm(first)),
         ErrorModel.getCurveOffset(rate),
         profile.getAggregation());

@@ -60,7 +60,7 @@ final class ReceiverBank {
   /** After {@link #startSignal}: the receivers at or above the detection threshold. */
   final long[] heard;
 
-  /** After {@link #finishFrame}: the receivers that decoded the frame. */
+  /** After {@link #finishFrame}: the receivers that decoded the transmission. */
   final long[] decoded;
 
   final Environment environment;
@@ -76,7 +76,7 @@ final class ReceiverBank {
   private final long[] lockStartUs;
   private final double[] lockPowerMw;
 
-  /** The maximum of {@link #totalMw} during the current frame. */
+  /** The maximum of {@link #totalMw} during the current reception. */
   private final double[] peakMw;
 
   private final HazardIntegrator integrator;
@@ -241,7 +241,7 @@ final class ReceiverBank {
     }
   }
 
-  /** Decides which of the receivers that are locked to a frame decode it. */
+  /** Decides which of the receivers that are locked to a transmission decode its payload. */
   void finishFrame(int eventIndex) {
     AirEvent event = environment.eventLog.getEvent(eventIndex);
     Signal signal = getSignal(event.transmission().signalIndex);
@@ -257,13 +257,11 @@ final class ReceiverBank {
         }
         decoded[word] |= drawDecoded(word, marginal, event);
       }
-      if (event.isEnd()) {
-        completeReceptions(word, signal, event.transmission());
-      }
+      completeReceptions(word, signal, event.transmission());
     }
   }
 
-  /** Applies the end of {@code transmission}, after {@link #finishFrame} for its last frame. */
+  /** Applies the end of {@code transmission}, after {@link #finishFrame}. */
   void endSignal(Transmission transmission, int senderIndex) {
     subtractPowers(getSignal(transmission.signalIndex).powersMw, totalMw, size);
     if (senderIndex != NONE) {
@@ -304,7 +302,7 @@ final class ReceiverBank {
     return candidates & ~masked;
   }
 
-  /** Returns the receivers whose worst SINR was error-free, and resets the peaks. */
+  /** Returns the receivers whose worst SINR was error-free. */
   private long selectErrorFree(int word, long locked, Transmission transmission) {
     double noiseMw = environment.thresholds.noiseMw();
     double maxTotalRatio = 1 + 1 / ErrorModel.getErrorFreeSinr(transmission.curveOffset);
@@ -313,30 +311,28 @@ final class ReceiverBank {
       int index = getLowestIndex(word, bits);
       errorFree |=
           getSignBit(peakMw[index] + noiseMw - lockPowerMw[index] * maxTotalRatio) << index;
-      peakMw[index] = totalMw[index];
     }
     return errorFree;
   }
 
-  /** Replays the log backwards to find a frame's intervals of constant SINR. */
+  /** Replays the log backwards to find a payload's intervals of constant SINR. */
   private void loadIntervals(int eventIndex) {
     AirEvent frameEnd = environment.eventLog.getEvent(eventIndex);
     Transmission transmission = frameEnd.transmission();
     float widthFactor = transmission.widthFactor;
     long endUs = frameEnd.timeUs();
-    long startUs = endUs - transmission.getFrameDurationUs(frameEnd.frameIndex());
+    long startUs = endUs - transmission.getPayloadDurationUs();
     integrator.clearIntervals();
     for (int earlier = eventIndex - 1; earlier >= 0; earlier--) {
       AirEvent event = environment.eventLog.getEvent(earlier);
       if (event.timeUs() <= startUs) {
         break;
-      } else if (event.isStart() || event.isEnd()) {
-        integrator.addInterval(
-            widthFactor * (endUs - event.timeUs()),
-            getSignal(event.transmission().signalIndex).powersMw,
-            event.isStart() ? -1 : 1);
-        endUs = event.timeUs();
       }
+      integrator.addInterval(
+          widthFactor * (endUs - event.timeUs()),
+          getSignal(event.transmission().signalIndex).powersMw,
+          event.isStart() ? -1 : 1);
+      endUs = event.timeUs();
     }
     integrator.addInterval(
         widthFactor * (endUs - startUs), getSignal(transmission.signalIndex).powersMw, -1);
@@ -345,7 +341,7 @@ final class ReceiverBank {
   private long drawDecoded(int word, long marginal, AirEvent frameEnd) {
     double noiseMw = environment.thresholds.noiseMw();
     int curveOffset = frameEnd.transmission().curveOffset;
-    long randomKey = frameEnd.transmission().getRandomKey(frameEnd.frameIndex());
+    long randomKey = frameEnd.transmission().getPayloadKey();
     long result = 0;
     for (long bits = marginal; bits != 0; bits &= bits - 1) {
       int index = getLowestIndex(word, bits);
@@ -395,7 +391,7 @@ final class ReceiverBank {
    * Aborts the receptions of {@code target} whose preamble or L-SIG {@code interferer} destroys.
    */
   private void checkHeaders(Transmission target, Transmission interferer) {
-    long randomKey = interferer.getRandomKey(AirEvent.START);
+    long randomKey = interferer.getHeaderKey();
     Signal signal = getSignal(target.signalIndex);
     for (int word = 0; word < getWordCount(size); word++) {
       long masked =

@@ -2,7 +2,8 @@ package org.gareplay.emulator.channel;
 
 /**
  * One signal on the air: a preamble with one or more aggregated frames, or an interferer's burst,
- * which has neither. Immutable, so all partitions can read it.
+ * which has neither. The frames share one checksum, so a receiver gets all or none. Immutable, so
+ * all partitions can read it.
  */
 final class Transmission {
   /** The duration of the preamble and the L-SIG field. */
@@ -11,13 +12,12 @@ final class Transmission {
   /**
    * What a station radiates.
    *
-   * @param endOffsetsUs the end of each frame relative to the start; one entry if there is no frame
    * @param curveOffset the error curve of the rate in use
    * @param widthFactor the data rate relative to a 20 MHz channel
    */
   @SuppressWarnings("ArrayRecordComponent") // A parameter object that is never compared.
   record Waveform(
-      Frame[] frames, int[] endOffsetsUs, double powerMw, int curveOffset, int widthFactor) {}
+      Frame[] frames, int durationUs, double powerMw, int curveOffset, int widthFactor) {}
 
   /** A small index that no other transmission uses while this one is in the {@link EventLog}. */
   final int signalIndex;
@@ -40,7 +40,6 @@ final class Transmission {
   /** The airtime that counts as control traffic. */
   final int controlUs;
 
-  private final int[] endOffsetsUs;
   private final long randomKey;
 
   Transmission(long seed, int signalIndex, Station station, long startUs, Waveform waveform) {
@@ -56,8 +55,7 @@ final class Transmission {
     this.curveOffset = waveform.curveOffset();
     this.widthFactor = waveform.widthFactor();
     this.frames = waveform.frames();
-    this.endOffsetsUs = waveform.endOffsetsUs();
-    this.endUs = startUs + endOffsetsUs[endOffsetsUs.length - 1];
+    this.endUs = startUs + waveform.durationUs();
     this.randomKey =
         CounterRandom.hash(CounterRandom.Stream.TRANSMISSION.createKey(seed, sender), startUs);
     double controlBytes = 0;
@@ -69,20 +67,22 @@ final class Transmission {
     this.controlUs = (int) Math.round((endUs - startUs) * controlBytes / Math.max(1, sizeBytes));
   }
 
-  long getFrameEndUs(int frameIndex) {
-    return startUs + endOffsetsUs[frameIndex];
+  int getPayloadDurationUs() {
+    return (int) (endUs - startUs) - HEADER_US;
   }
 
-  int getFrameDurationUs(int frameIndex) {
-    return endOffsetsUs[frameIndex] - (frameIndex == 0 ? HEADER_US : endOffsetsUs[frameIndex - 1]);
+  /** Returns the key of the per-receiver draws of whether this signal destroys another's header. */
+  long getHeaderKey() {
+    return CounterRandom.hash(randomKey, -1);
   }
 
-  boolean isLastFrame(int frameIndex) {
-    return frameIndex == endOffsetsUs.length - 1;
+  /** Returns the key of the per-receiver draws of whether the payload arrives. */
+  long getPayloadKey() {
+    return getFrameKey(0);
   }
 
-  /** Returns the key of the per-receiver draws for one frame, or for the header at index -1. */
-  long getRandomKey(int frameIndex) {
+  /** Returns the key of the per-receiver draws for the faults of one delivered frame. */
+  long getFrameKey(int frameIndex) {
     return CounterRandom.hash(randomKey, frameIndex);
   }
 }

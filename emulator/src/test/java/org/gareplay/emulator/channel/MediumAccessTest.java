@@ -116,7 +116,7 @@ class MediumAccessTest {
     fixture.runUntil(10_000);
 
     assertThat(channel.getTotals().transmissionCount()).isEqualTo(4);
-    assertThat(fixture.deliveries).hasSize(5).extracting(Delivery::timeUs).startsWith(302L, 546L);
+    assertThat(fixture.deliveries).hasSize(5).extracting(Delivery::timeUs).startsWith(546L, 546L);
   }
 
   @Test

@@ -1,9 +1,12 @@
 package org.gareplay.emulator.channel;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
+import java.util.Map;
 import org.gareplay.emulator.channel.ChannelFixture.Delivery;
 import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.Test;
@@ -112,18 +115,46 @@ class ReceptionTest {
         .isCloseTo(expectedShare, within(0.025));
   }
 
+  /** The aggregate spans 34 to 546. */
   @ParameterizedTest
-  @CsvSource({"100, 546", "400, 302"})
-  void burstDestroysOnlyOverlappedFrameOfAggregate(long burstStartUs, long expectedDeliveryUs) {
-    fixture.widthMhz = 40;
+  @CsvSource({"40, 100, 0", "40, 400, 0", "40, 600, 2", "80, 100, 0", "80, 480, 0", "80, 600, 4"})
+  void burstDestroysEveryFrameOfAggregate(int widthMhz, long burstStartUs, int expectedCount) {
+    fixture.widthMhz = widthMhz;
     Channel channel = fixture.createChannel(0, 10);
-    fixture.sendFrame(0, 0);
-    fixture.sendFrame(0, 0);
+    for (int count = 0; count < widthMhz / 20; count++) {
+      fixture.sendFrame(0, 0);
+    }
     fixture.runUntil(burstStartUs);
     channel.addInterferer(new Interferer(12, 0, 15, 50, 100_000, false));
     fixture.runUntil(5000);
 
-    assertThat(fixture.deliveries).extracting(Delivery::timeUs).containsExactly(expectedDeliveryUs);
+    assertThat(fixture.deliveries).hasSize(expectedCount).allMatch(each -> each.timeUs() == 546);
+    assertThat(channel.getTotals().collisionCount()).isEqualTo(widthMhz / 20 - expectedCount);
+  }
+
+  /** At 20.5 m, noise destroys some aggregates; at 5 m, only base loss does. */
+  @ParameterizedTest
+  @CsvSource({"20.5, 0, 0", "5, 0.3, 0", "5, 0.3, 0.2"})
+  void framesOfAggregateArriveTogetherOrNotAtAll(double distanceM, double loss, double burstMs) {
+    fixture.widthMhz = 80;
+    fixture.createChannel(0, distanceM).setBaseLoss(1, loss, burstMs);
+    int transmissionCount = 4000;
+    for (long timeUs = 0; timeUs < transmissionCount * 1000L; timeUs += 1000) {
+      for (int count = 0; count < 4; count++) {
+        fixture.sendFrame(0, timeUs, Rate.MBPS_36, 15);
+      }
+      fixture.runUntil(timeUs + 1000);
+    }
+
+    Map<Long, Long> frameCountsByMs =
+        fixture.deliveries.stream().collect(groupingBy(each -> each.timeUs() / 1000, counting()));
+    double snr = Math.pow(10, (15 - 46.7 + 94) / 10) / Math.pow(distanceM, 3) / 4;
+    double bitErrorRate = ErrorModel.computeBitErrorRate(Rate.MBPS_36, snr);
+    double expectedShare = (1 - loss) * Math.pow(1 - bitErrorRate, 8 * 4 * (1400 + 64));
+    assertThat(expectedShare).isBetween(0.1, 0.9);
+    assertThat(frameCountsByMs.values()).containsOnly(4L);
+    assertThat((double) frameCountsByMs.size() / transmissionCount)
+        .isCloseTo(expectedShare, within(0.03));
   }
 
   /** Only phone 2 counts: phone 3 has total base loss, and phone 4 is beyond 25 m. */
