@@ -22,7 +22,8 @@ public record RecentActivity(
   /**
    * One seat block, with the outcomes that its phones reported on any stream.
    *
-   * @param towerDemand the window's highest, because the edge's estimate of a slow tower oscillates
+   * @param towerDemand the window's highest that lasted for two samples; the edge's estimate of a
+   *     slow tower oscillates
    */
   public record Block(
       int block,

@@ -36,7 +36,8 @@ public final class StatusWindow {
    */
   private static final long TOWER_RECOVERY_MS = 60_000;
 
-  private record Sample(long timeMs, EdgeStatus status) {}
+  /** {@code towerDemands} holds what {@link #measureSustainedTowerDemands} returned. */
+  private record Sample(long timeMs, EdgeStatus status, Map<Integer, Double> towerDemands) {}
 
   private record PhoneSample(int phoneCount, long timedOutCount) {}
 
@@ -47,17 +48,19 @@ public final class StatusWindow {
 
   /** Adds a sample; the window needs one about every second. */
   public void addSample(long timeMs, EdgeStatus status) {
-    samples.addLast(new Sample(timeMs, status));
+    Map<Integer, Double> towerDemands = measureSustainedTowerDemands(status);
+    samples.addLast(new Sample(timeMs, status, towerDemands));
     while (timeMs - samples.getFirst().timeMs() > PlaybackLedger.REPORT_TIMEOUT_MS) {
       samples.removeFirst();
     }
     sampleCount++;
     towerLimitedAtMsByBlock.values().removeIf(atMs -> timeMs - atMs > TOWER_RECOVERY_MS);
     for (EdgeStatus.Cluster cluster : status.clusters()) {
+      double towerDemand = towerDemands.getOrDefault(cluster.block(), 0.0);
       if (cluster.airtimeDemand() <= 1) {
         towerLimitedAtMsByBlock.remove(cluster.block());
-      } else if (cluster.towerDemand() > cluster.airtimeDemand()
-          || (cluster.towerDemand() > 1 && towerLimitedAtMsByBlock.containsKey(cluster.block()))) {
+      } else if (towerDemand > cluster.airtimeDemand()
+          || (towerDemand > 1 && towerLimitedAtMsByBlock.containsKey(cluster.block()))) {
         towerLimitedAtMsByBlock.put(cluster.block(), timeMs);
       }
     }
@@ -70,6 +73,24 @@ public final class StatusWindow {
     }
   }
 
+  /**
+   * Returns each block's lower tower demand of {@code status} and the previous sample. While heads
+   * move to another edge, one schedule can count only some of their downlinks.
+   */
+  private Map<Integer, Double> measureSustainedTowerDemands(EdgeStatus status) {
+    Map<Integer, Double> previous =
+        samples.isEmpty() ? Map.of() : mapTowerDemands(samples.getLast().status());
+    Map<Integer, Double> demands = mapTowerDemands(status);
+    demands.replaceAll((block, demand) -> Math.min(demand, previous.getOrDefault(block, 0.0)));
+    return demands;
+  }
+
+  private static Map<Integer, Double> mapTowerDemands(EdgeStatus status) {
+    Map<Integer, Double> demands = new HashMap<>();
+    status.clusters().forEach(cluster -> demands.put(cluster.block(), cluster.towerDemand()));
+    return demands;
+  }
+
   /** Discards all samples, for an edge that has discarded its phones and counters. */
   void clearSamples() {
     samples.clear();
@@ -80,17 +101,15 @@ public final class StatusWindow {
 
   /** Compares the {@code status} at {@code timeMs} with the earlier samples. */
   public RecentActivity measureActivity(long timeMs, EdgeStatus status) {
-    Sample current = new Sample(timeMs, status);
+    Sample current = new Sample(timeMs, status, Map.of());
     EdgeStatus start = samples.isEmpty() ? status : samples.getFirst().status();
     Map<String, EdgeStatus.Stream> startStreams =
         start.streams().stream()
             .collect(Collectors.toMap(EdgeStatus.Stream::name, stream -> stream));
     Map<Integer, Double> towerDemands =
         samples.stream()
-            .flatMap(sample -> sample.status().clusters().stream())
-            .collect(
-                Collectors.toMap(
-                    EdgeStatus.Cluster::block, EdgeStatus.Cluster::towerDemand, Math::max));
+            .flatMap(sample -> sample.towerDemands().entrySet().stream())
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
     status.clusters().stream()
         .filter(
             cluster ->
@@ -113,8 +132,7 @@ public final class StatusWindow {
                         cluster.headPhoneIds().size(),
                         cluster.rateMbps(),
                         cluster.airtimeDemand(),
-                        Math.max(
-                            cluster.towerDemand(), towerDemands.getOrDefault(cluster.block(), 0.0)),
+                        towerDemands.getOrDefault(cluster.block(), 0.0),
                         Playback.fromMap(cluster.viewerCounts())))
             .toList());
   }
