@@ -97,9 +97,14 @@ final class ScriptedEdge implements AutoCloseable {
             clusters,
             Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
     StatusWindow window = new StatusWindow();
-    var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, 0, Map.of());
+    List<EdgeStatus.Cluster> earlierClusters = new ArrayList<>();
+    for (int block = 0; block < Math.max(1, blockCount); block++) {
+      int phoneCount = block == 0 ? earlierPhoneCount : 0;
+      earlierClusters.add(
+          new EdgeStatus.Cluster(block, phoneCount, List.of(), 18, 1.6, 0, towerDemand, Map.of()));
+    }
     for (int index = 0; index < sampleCount; index++) {
-      window.addSample(0, new EdgeStatus(0, 0, 0, List.of(), List.of(earlier), Map.of()));
+      window.addSample(0, new EdgeStatus(0, 0, 0, List.of(), earlierClusters, Map.of()));
     }
     return new EdgeReport(
         System.currentTimeMillis(),
@@ -107,6 +112,7 @@ final class ScriptedEdge implements AutoCloseable {
         clockSkewMs,
         sectorMbps,
         status,
-        window.measureActivity(DURATION_MS, status));
+        window.measureActivity(DURATION_MS, status),
+        null);
   }
 }

@@ -328,6 +328,9 @@ final class ProblemRules {
     if (!edge.originConnected()) {
       problems.add("no connection to the origin's leader");
     }
+    if (edge.diskProblem() != null) {
+      problems.add(edge.diskProblem());
+    }
     problems.addAll(listClockProblems(edge.clockSkewMs()));
     return problems;
   }

@@ -1,6 +1,7 @@
 package org.gareplay.server.edge;
 
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of an edge's {@code GET /status}.
@@ -9,6 +10,7 @@ import org.gareplay.protocol.edge.EdgeStatus;
  * @param originConnected whether the origin's leader answered recently
  * @param clockSkewMs how far this machine's wall clock is ahead of the median origin replica's
  * @param sectorMbps the declared capacity of the edge's tower sector
+ * @param diskProblem why the edge cannot store its receipts, or null if it can
  */
 public record EdgeReport(
     long timeMs,
@@ -16,4 +18,5 @@ public record EdgeReport(
     long clockSkewMs,
     double sectorMbps,
     EdgeStatus status,
-    RecentActivity recent) {}
+    RecentActivity recent,
+    @Nullable String diskProblem) {}

@@ -172,7 +172,8 @@ public final class EdgeServer implements AutoCloseable {
                   feed.getWallClockSkewMs(nowUs, nowUs + ServerClock.getWallClockOffsetUs()),
                   sectorMbps,
                   status,
-                  window.measureActivity(getMonotonicMs(), status));
+                  window.measureActivity(getMonotonicMs(), status),
+                  receipts == null ? null : receipts.findProblem());
             },
             loop)
         .orTimeout(5, TimeUnit.SECONDS)

@@ -4,6 +4,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -21,13 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps an edge's commit receipt across restarts. It writes on its own thread and only logs
- * failures, because video does not need the edge's disk.
+ * Keeps an edge's commit receipt across restarts. An unusable directory prevents the start. A disk
+ * that fills, fails or hangs later is only a {@linkplain #findProblem problem}, because video does
+ * not need it.
  */
 final class ReceiptWriter implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ReceiptWriter.class);
   private static final long WRITE_INTERVAL_MS = 100;
   private static final long READ_TIMEOUT_MS = 10_000;
+  private static final long WRITE_TIMEOUT_MS = 3000;
   private static final long CLOSE_TIMEOUT_MS = 1000;
 
   interface DiskOpener {
@@ -42,15 +45,17 @@ final class ReceiptWriter implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("receipts", true));
   private @Nullable Disk disk;
   private @Nullable ReceiptFile file;
-  private boolean failing;
+  private volatile @Nullable String failure;
+  private volatile long lastAttemptNs = System.nanoTime();
 
   /** Passes the stored receipt to {@code feed}, which must not have contacted the origin yet. */
-  ReceiptWriter(Path directory, OriginFeed feed) {
+  ReceiptWriter(Path directory, OriginFeed feed) throws IOException {
     this(directory, feed, FileDisk::new, logger::error);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the executor.
-  ReceiptWriter(Path directory, OriginFeed feed, DiskOpener opener, Consumer<String> errorLog) {
+  ReceiptWriter(Path directory, OriginFeed feed, DiskOpener opener, Consumer<String> errorLog)
+      throws IOException {
     this.opener = opener;
     this.errorLog = errorLog;
     this.directory = directory;
@@ -61,38 +66,70 @@ final class ReceiptWriter implements AutoCloseable {
                   () -> new ReceiptFile(new ReadOnlyDisk(directory)).getLatest(), thread)
               .orTimeout(READ_TIMEOUT_MS, TimeUnit.MILLISECONDS)
               .join());
+      CompletableFuture.runAsync(this::openFile, thread)
+          .completeOnTimeout(null, WRITE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          .join();
     } catch (CompletionException e) {
-      logger.error(
-          "Cannot read the commit receipt in {}: {}", directory, String.valueOf(e.getCause()));
+      thread.execute(this::closeDisk);
+      thread.shutdown();
+      throw new IOException(describeFailure(String.valueOf(e.getCause())), e);
     }
     thread.scheduleWithFixedDelay(this::writeReceipt, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns null while receipts are being stored. Any thread may call this. */
+  @Nullable String findProblem() {
+    return System.nanoTime() - lastAttemptNs >= TimeUnit.MILLISECONDS.toNanos(WRITE_TIMEOUT_MS)
+        ? describeFailure("the disk has not answered for " + WRITE_TIMEOUT_MS + " ms")
+        : failure;
+  }
+
+  private String describeFailure(String cause) {
+    return "cannot store the receipts that reveal old origin disks in %s; pass a writable --data: %s"
+        .formatted(directory, cause);
+  }
+
+  private void openFile() {
+    closeDisk();
+    try {
+      disk = opener.openDisk(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ReceiptFile opened = new ReceiptFile(disk);
+    opened.checkWritable();
+    file = opened;
+  }
+
   private void writeReceipt() {
     try {
-      if (disk == null || file == null) {
-        closeDisk();
-        disk = opener.openDisk(directory);
-        file = new ReceiptFile(disk);
+      if (file == null) {
+        openFile();
       }
-      CommitReceipt receipt = feed.getReceipt();
-      if (file.storeReceipt(receipt)) {
-        disk.beginSync();
-        disk.completeSync();
-        failing = false;
-      } else if (receipt.supersedes(file.getLatest())) {
-        throw new IOException("the disk is full");
-      }
+      storeReceipt(Objects.requireNonNull(disk), Objects.requireNonNull(file));
+      failure = null;
     } catch (IOException | UncheckedIOException e) {
-      if (!failing) {
-        errorLog.accept(
-            ("Cannot store commit receipts in %s, so after a restart this edge cannot reveal old"
-                    + " origin disks; pass a writable --data: %s")
-                .formatted(directory, e));
+      String description = describeFailure(e.toString());
+      boolean reported = failure != null;
+      failure = description;
+      if (!reported) {
+        errorLog.accept(description);
       }
-      failing = true;
       // Opening both again removes a partial frame, and creates a deleted directory.
       file = null;
+    }
+    lastAttemptNs = System.nanoTime();
+  }
+
+  private void storeReceipt(Disk openDisk, ReceiptFile openFile) throws IOException {
+    CommitReceipt receipt = feed.getReceipt();
+    // After a failed sync, the receipt is readable but not durable.
+    if (openFile.storeReceipt(receipt) || failure != null) {
+      openDisk.beginSync();
+      openDisk.completeSync();
+    }
+    if (receipt.supersedes(openFile.getLatest())) {
+      throw new IOException("the disk is full");
     }
   }
 

@@ -1,7 +1,9 @@
 package org.gareplay.server.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
@@ -16,6 +18,8 @@ import org.gareplay.server.storage.ReadOnlyDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class ReceiptWriterTest {
@@ -56,21 +60,44 @@ class ReceiptWriterTest {
   @Test
   void shouldCreateADeletedDirectoryAgain() throws Exception {
     Path data = directory.resolve("edge");
-    feed.addStoredReceipt(RECEIPT);
-    ReceiptWriter.DiskOpener opener =
-        path -> {
-          FileDisk disk = new FileDisk(path);
-          if (Files.notExists(directory.resolve("deleted"))) {
-            Files.move(path, directory.resolve("deleted"));
-          }
-          return disk;
-        };
 
-    try (var unused = new ReceiptWriter(data, feed, opener, errors::add)) {
+    try (var unused = new ReceiptWriter(data, feed, FileDisk::new, errors::add)) {
+      Files.move(data, directory.resolve("deleted"));
+      feed.addStoredReceipt(RECEIPT);
       assertThat(errors.take()).contains(data.toString());
     }
 
     assertThat(readReceipt(data)).isEqualTo(RECEIPT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"edge", "edge/receipts/child"})
+  void shouldRefuseADirectoryThatCannotHoldTheFile(String obstacle) throws Exception {
+    Files.createDirectories(directory.resolve(obstacle).getParent());
+    Files.createFile(directory.resolve(obstacle));
+
+    assertThatThrownBy(() -> new ReceiptWriter(directory.resolve("edge"), feed))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("pass a writable --data");
+  }
+
+  @Test
+  void shouldRefuseTheDirectoryOfAnotherEdge() throws Exception {
+    try (var first = new ReceiptWriter(directory, feed)) {
+      assertThatThrownBy(() -> new ReceiptWriter(directory, feed)).hasMessageContaining("in use");
+      assertThat(first.findProblem()).isNull();
+    }
+  }
+
+  @Test
+  void shouldHaveAProblemWhileTheDiskIsFull() throws Exception {
+    feed.addStoredReceipt(RECEIPT);
+    SimulatedDisk disk = new SimulatedDisk();
+    disk.setFreeBytes(4096);
+
+    try (var writer = new ReceiptWriter(directory, feed, path -> disk, errors::add)) {
+      assertThat(errors.take()).isEqualTo(writer.findProblem());
+    }
   }
 
   private static CommitReceipt readReceipt(Path data) {

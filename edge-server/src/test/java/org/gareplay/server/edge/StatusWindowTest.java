@@ -11,6 +11,7 @@ import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusWindowTest {
   private final StatusWindow window = new StatusWindow();
@@ -123,6 +124,18 @@ class StatusWindowTest {
         .isEqualTo(0.3);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.4, 1.03})
+  void ignoresTheTowerDemandOfOneScheduleAfterAChangeOfEdge(double airtimeDemand) {
+    EdgeStatus handover = createBlockStatus(airtimeDemand, 1.19);
+    addSamples(0, 1, handover);
+    assertThat(window.measureActivity(100, handover).blocks().get(0).towerDemand()).isLessThan(1);
+
+    EdgeStatus settled = createBlockStatus(airtimeDemand, 0.2);
+    addSamples(1, 5, settled);
+    assertThat(window.measureActivity(5000, settled).blocks().get(0).towerDemand()).isEqualTo(0.2);
+  }
+
   private void addSamples(int startSecond, int endSecond, EdgeStatus status) {
     for (int second = startSecond; second < endSecond; second++) {
       window.addSample(1000L * second, status);
@@ -141,7 +154,7 @@ class StatusWindowTest {
   }
 
   private EdgeReport createReport(EdgeStatus status) {
-    return new EdgeReport(0, true, 0, 100, status, window.measureActivity(1000, status));
+    return new EdgeReport(0, true, 0, 100, status, window.measureActivity(1000, status), null);
   }
 
   private static EdgeStatus createStatus(

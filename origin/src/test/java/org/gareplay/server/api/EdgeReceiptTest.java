@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import org.gareplay.server.edge.EdgeServer;
 import org.junit.jupiter.api.Test;
@@ -43,9 +44,6 @@ class EdgeReceiptTest {
         Files.move(directory.resolve("old-" + id), origins.getDataDirectory(id));
       }
       origins.startServers();
-      // The edge cannot write its directory, but can read it.
-      Files.delete(edgeDirectory.resolve("lock"));
-      Files.createDirectory(edgeDirectory.resolve("lock"));
       try (EdgeServer edge = startEdge(origins, edgeDirectory)) {
         LoopbackOrigins.waitUntil(
             () -> isAnyOutdated(origins) || edge.getReport().originConnected());
@@ -55,14 +53,21 @@ class EdgeReceiptTest {
   }
 
   @Test
-  void shouldRunWithoutADirectoryAndStoreTheReceiptOnceItIsUsable() throws Exception {
-    Path edgeDirectory = Files.createFile(directory.resolve("edge"));
+  void shouldReportALostDirectoryAndStoreTheReceiptOnceItIsUsable() throws Exception {
+    Path edgeDirectory = directory.resolve("edge");
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("link"), Files.createFile(directory.resolve("file")));
+    Files.createSymbolicLink(edgeDirectory, Files.createDirectory(directory.resolve("first")));
     try (LoopbackOrigins origins = new LoopbackOrigins(directory);
         EdgeServer edge = startEdge(origins, edgeDirectory)) {
+      Files.move(link, edgeDirectory, StandardCopyOption.ATOMIC_MOVE);
       origins.requestAsOperator(0, "POST keys/rotate");
+      LoopbackOrigins.waitUntil(() -> edge.getReport().diskProblem() != null);
       LoopbackOrigins.waitUntil(() -> edge.getReport().originConnected());
       Files.delete(edgeDirectory);
       LoopbackOrigins.waitUntil(() -> edgeDirectory.resolve("receipts").toFile().length() > 0);
+      LoopbackOrigins.waitUntil(() -> edge.getReport().diskProblem() == null);
     }
   }
 
@@ -74,6 +79,7 @@ class EdgeReceiptTest {
     assertThat(new ProcessBuilder("mkfifo", lock.toString()).start().waitFor()).isZero();
     try (LoopbackOrigins origins = new LoopbackOrigins(directory);
         EdgeServer edge = startEdge(origins, lock.getParent())) {
+      assertThat(edge.getReport().diskProblem()).contains("has not answered");
       LoopbackOrigins.waitUntil(() -> edge.getReport().originConnected());
     }
   }

@@ -42,6 +42,11 @@ public final class ReceiptFile {
     }
   }
 
+  /** Creates the file if necessary, and throws if it cannot be opened for writing. */
+  public void checkWritable() {
+    disk.appendBytes(FILE_NAME, new byte[0]);
+  }
+
   public CommitReceipt getLatest() {
     return latest;
   }
