@@ -73,8 +73,10 @@ public final class DashboardServer implements AutoCloseable {
               config.staticFiles.enableWebjars();
             });
     Gauge.builder("gareplay.problems", () -> countLines(Health::problems))
+        .description("Problems that the status lists; NaN without current data")
         .register(http.getRegistry());
     Gauge.builder("gareplay.notices", () -> countLines(Health::notices))
+        .description("Playback limits that are missed only by the reports of one phone")
         .register(http.getRegistry());
     RoutesConfig app = http.getRoutes();
     app.before(

@@ -20,6 +20,33 @@ import org.jspecify.annotations.Nullable;
 final class EdgeMetrics {
   private static final String PREFIX = "gareplay.edge.";
 
+  private record StreamGauge(
+      String name, String description, Function<StreamHealth, @Nullable Number> value) {}
+
+  private static final List<StreamGauge> STREAM_GAUGES =
+      List.of(
+          new StreamGauge(
+              "live",
+              "1 if the stream has current video",
+              stream -> stream.state() == StreamHealth.State.LIVE ? 1 : 0),
+          new StreamGauge(
+              "stopped",
+              "1 if an operator has stopped the stream",
+              stream -> stream.state() == StreamHealth.State.STOPPED ? 1 : 0),
+          new StreamGauge("viewers", "Phones that watch the stream", StreamHealth::viewerCount),
+          new StreamGauge(
+              "played.mbps",
+              "Mean bitrate that the viewers play, in Mbit/s",
+              StreamHealth::playedMbps),
+          new StreamGauge(
+              "full.share",
+              "Share of the playback in full quality",
+              stream -> stream.playback().computeShare(stream.playback().full())),
+          new StreamGauge(
+              "motion.share",
+              "Share of the playback with moving video",
+              stream -> stream.playback().computeMotionShare()));
+
   private final MeterRegistry registry;
   private final Map<String, List<Meter>> metersByStream = new HashMap<>();
   private volatile EdgeReport report;
@@ -27,13 +54,26 @@ final class EdgeMetrics {
   EdgeMetrics(MeterRegistry registry, EdgeReport firstReport) {
     this.registry = registry;
     report = firstReport;
-    registerGauge("tower.mbps", () -> report.recent().towerMbps());
-    registerGauge("origin.connected", () -> report.originConnected() ? 1 : 0);
-    registerGauge("unicast.mbps", () -> report.status().unicastMbps());
-    registerGauge("phones", () -> sumClusters(EdgeStatus.Cluster::phoneCount));
-    registerGauge("heads", () -> sumClusters(cluster -> cluster.headPhoneIds().size()));
+    registerGauge(
+        "tower.mbps", "Downlink rate to the phones, in Mbit/s", () -> report.recent().towerMbps());
+    registerGauge(
+        "origin.connected",
+        "1 if the leader of the origin answered recently",
+        () -> report.originConnected() ? 1 : 0);
+    registerGauge(
+        "receipts.stored",
+        "1 if the edge can store its commit receipts",
+        () -> report.diskProblem() == null ? 1 : 0);
+    registerGauge(
+        "unicast.mbps",
+        "Rate that one unicast stream per viewer would need, in Mbit/s",
+        () -> report.status().unicastMbps());
+    registerGauge("phones", "Enrolled phones", () -> sumClusters(EdgeStatus.Cluster::phoneCount));
+    registerGauge(
+        "heads", "Appointed heads", () -> sumClusters(cluster -> cluster.headPhoneIds().size()));
     registerGauge(
         "airtime.demand.max",
+        "Highest ratio of the watched top renditions to the channel capacity",
         () ->
             report.status().clusters().stream()
                 .mapToDouble(EdgeStatus.Cluster::airtimeDemand)
@@ -57,36 +97,25 @@ final class EdgeMetrics {
               PREFIX + name,
               this,
               metrics -> metrics.report.status().counters().getOrDefault(name, 0L))
+          .description("Protocol counter of the edge: " + name.replace('_', ' '))
           .register(registry);
     }
   }
 
   private List<Meter> registerStream(String name) {
-    Map<String, Function<StreamHealth, @Nullable Number>> gauges =
-        Map.of(
-            "live",
-            stream -> stream.state() == StreamHealth.State.LIVE ? 1 : 0,
-            "stopped",
-            stream -> stream.state() == StreamHealth.State.STOPPED ? 1 : 0,
-            "viewers",
-            StreamHealth::viewerCount,
-            "played.mbps",
-            StreamHealth::playedMbps,
-            "full.share",
-            stream -> stream.playback().computeShare(stream.playback().full()),
-            "motion.share",
-            stream -> stream.playback().computeMotionShare());
     List<Meter> meters = new ArrayList<>();
-    gauges.forEach(
-        (suffix, value) ->
-            meters.add(
-                Gauge.builder(PREFIX + "stream." + suffix, () -> readStream(name, value))
-                    .tag("stream", name)
-                    .register(registry)));
+    for (StreamGauge gauge : STREAM_GAUGES) {
+      meters.add(
+          Gauge.builder(PREFIX + "stream." + gauge.name, () -> readStream(name, gauge.value))
+              .description(gauge.description)
+              .tag("stream", name)
+              .register(registry));
+    }
     for (Outcome outcome : Outcome.values()) {
       meters.add(
           FunctionCounter.builder(
                   PREFIX + "segments.played", this, metrics -> metrics.countOutcomes(name, outcome))
+              .description("Segment outcomes that phones reported")
               .tags("stream", name, "outcome", outcome.name().toLowerCase(Locale.ROOT))
               .register(registry));
     }
@@ -108,8 +137,8 @@ final class EdgeMetrics {
         .sum();
   }
 
-  private void registerGauge(String name, Supplier<Number> value) {
-    Gauge.builder(PREFIX + name, value).register(registry);
+  private void registerGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder(PREFIX + name, value).description(description).register(registry);
   }
 
   private double sumClusters(ToDoubleFunction<EdgeStatus.Cluster> value) {

@@ -208,7 +208,11 @@ public final class ApiRouter {
   private void addRoute(
       String route, RequestPool fanPool, Consumer<Context> barrier, Handler handler) {
     routes.add(route);
-    Timer timer = http.getRegistry().timer("gareplay.origin.requests", "route", route);
+    Timer timer =
+        Timer.builder("gareplay.origin.requests")
+            .description("Duration of API requests")
+            .tag("route", route)
+            .register(http.getRegistry());
     int separatorIndex = route.indexOf(' ');
     http.getRoutes()
         .addHttpHandler(

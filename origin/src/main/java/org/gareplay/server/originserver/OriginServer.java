@@ -1,8 +1,5 @@
 package org.gareplay.server.originserver;
 
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToDoubleFunction;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.api.ApiRouter;
@@ -24,7 +20,6 @@ import org.gareplay.server.api.UploadRoutes;
 import org.gareplay.server.fancamera.FeedRoutes;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.origin.entry.Command;
-import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
@@ -63,7 +58,7 @@ public final class OriginServer implements AutoCloseable {
     new UploadRoutes(replica, temporaryDirectory).addRoutes(router);
     new TicketRoutes(replica).addRoutes(router);
     addServerRoutes();
-    registerMeters(http.getRegistry());
+    new OriginMetrics(http.getRegistry(), replica).registerMeters();
     http.setHealthCheck(() -> replica.getStatus().problem() == null);
     http.start();
   }
@@ -104,42 +99,6 @@ public final class OriginServer implements AutoCloseable {
                     .result(
                         Objects.requireNonNull(
                             OriginServer.class.getResourceAsStream("openapi.yaml"))));
-  }
-
-  private void registerMeters(MeterRegistry registry) {
-    Map<String, ToDoubleFunction<OriginStatus>> gauges =
-        Map.of(
-            "healthy", status -> status.problem() == null ? 1 : 0,
-            "leader", status -> status.replica().role() == ReplicaStatus.Role.LEADER ? 1 : 0,
-            "term", status -> status.replica().term(),
-            "applied.index", status -> status.replica().appliedIndex(),
-            "reachable.peers", status -> status.replica().reachablePeerIds().size(),
-            "missing.files", status -> status.replica().missingFileCount(),
-            "disk.free.bytes", status -> status.replica().freeBytes(),
-            "fsync.seconds", status -> status.replica().lastSyncUs() / 1e6,
-            "clips", OriginStatus::clipCount,
-            "edges", OriginStatus::edgeCount);
-    gauges.forEach(
-        (name, value) ->
-            Gauge.builder("gareplay.origin." + name, () -> value.applyAsDouble(replica.getStatus()))
-                .register(registry));
-    FunctionCounter.builder(
-            "gareplay.origin.segments", replica, source -> source.getStatus().segmentCount())
-        .register(registry);
-    Gauge.builder(
-            "gareplay.origin.withheld.segments",
-            () -> replica.getStatus().ingest().countWithheldSegments())
-        .register(registry);
-    FunctionCounter.builder(
-            "gareplay.origin.dropped.video.seconds",
-            replica,
-            source -> source.getStatus().ingest().sumDroppedMs() / 1e3)
-        .register(registry);
-    FunctionCounter.builder(
-            "gareplay.origin.malformed.messages",
-            replica,
-            source -> source.getStatus().malformedMessageCount())
-        .register(registry);
   }
 
   public OriginReplica getReplica() {

@@ -1,5 +1,6 @@
 package org.gareplay.server.transport;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -85,9 +86,11 @@ public final class PhoneServer implements AutoCloseable {
     this.registry = registry;
     this.handler = handler;
     Gauge.builder("gareplay.edge.connections", connectionsByPhone, Map::size)
+        .description("Open connections of phones")
         .tag("state", "enrolled")
         .register(registry);
     Gauge.builder("gareplay.edge.connections", unenrolled, Set::size)
+        .description("Open connections of phones")
         .tag("state", "unenrolled")
         .register(registry);
     workers =
@@ -162,7 +165,11 @@ public final class PhoneServer implements AutoCloseable {
   }
 
   private void closeConnection(Connection connection, String reason) {
-    registry.counter("gareplay.edge.connections.closed", "reason", reason).increment();
+    Counter.builder("gareplay.edge.connections.closed")
+        .description("Connections of phones that the edge closed")
+        .tag("reason", reason)
+        .register(registry)
+        .increment();
     connection.close();
   }
 
@@ -180,7 +187,10 @@ public final class PhoneServer implements AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, byte[] message) {
       if (!admitMessage()) {
-        registry.counter("gareplay.edge.uplink.dropped").increment();
+        Counter.builder("gareplay.edge.uplink.dropped")
+            .description("Messages of phones that exceeded a limit")
+            .register(registry)
+            .increment();
         return;
       }
       if (phoneId == NOT_ENROLLED) {
