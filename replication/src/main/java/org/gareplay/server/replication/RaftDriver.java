@@ -4,6 +4,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.model.log.LogEntry;
@@ -68,6 +69,7 @@ final class RaftDriver implements Transport, StateMachine {
   private long earliestElectionUs;
 
   private long sentCommitIndex;
+  private boolean proposalRefused;
 
   /** Up to this index, the entries of the latest request are committed and need no blob yet. */
   private long leaderCommitIndex;
@@ -162,13 +164,22 @@ final class RaftDriver implements Transport, StateMachine {
     return Math.min(node.state().commitIndex(), store.getDurableIndex());
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The entry is applied, or the leadership ends.
   void proposeEntry(byte[] payload, @Nullable BlobId blob) {
-    node.replicate(new Operation(store.getCommitIndex(), blob, payload));
+    replicateOperation(new Operation(store.getCommitIndex(), blob, payload));
+  }
+
+  /**
+   * Callers rely on an entry being applied unless the leadership ends. MicroRaft refuses one while
+   * {@link RaftConfig#getMaxPendingLogEntryCount} are uncommitted, so that must end it too.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The other failures are losses of the leadership.
+  private void replicateOperation(Operation operation) {
+    node.replicate(operation)
+        .whenComplete(
+            (result, error) -> proposalRefused |= error instanceof CannotReplicateException);
   }
 
   /** Excludes a lost replica, or includes one that has returned. Only the leader may call this. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The entry is applied, or the leadership ends.
   void proposeDueExclusion() {
     Integer excludedId = store.findSettledExcludedId();
     int lostId = peers.findLostId();
@@ -179,7 +190,7 @@ final class RaftDriver implements Transport, StateMachine {
         ? lostId != Exclusions.NONE
         : excludedId == context.getConfig().replicaId() || peers.hasReturned(excludedId)) {
       int nextId = excludedId == Exclusions.NONE ? lostId : Exclusions.NONE;
-      node.replicate(new Operation(store.getCommitIndex(), null, nextId, new byte[0]));
+      replicateOperation(new Operation(store.getCommitIndex(), null, nextId, new byte[0]));
     }
   }
 
@@ -198,6 +209,10 @@ final class RaftDriver implements Transport, StateMachine {
       node.toFollower(getTerm());
     }
     scheduler.runDueTasks();
+    if (proposalRefused && isLeader()) {
+      node.toFollower(getTerm());
+    }
+    proposalRefused = false;
     if (getLeaderId() >= 0) {
       scheduler.resetElectionBackoff();
       // The election is over.
