@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, ranks, stops and resumes live streams, and serves their saved segments. */
 public final class StreamRoutes {
-  private static final int DEADLINE_POLL_COUNT = 100;
+  private static final int DEADLINE_POLL_COUNT = 300;
   private static final long DEADLINE_POLL_MS = 10;
 
   record StreamView(
@@ -142,27 +142,20 @@ public final class StreamRoutes {
   }
 
   private static SegmentView describeSegment(MatchState match, String name, SegmentId segment) {
-    if (!match.hasKnownDeadline(segment)) {
-      throw new CommandException(
-          CommandResult.Status.UNAVAILABLE,
-          "no leader has announced the deadline of segment " + segment.number() + " yet");
-    }
     return SegmentView.describeSegment(name, match.readManifest(segment));
   }
 
-  /**
-   * Waits for the commit of the deadlines. If their entries are queued behind video, it suffices
-   * that the leader, whose pings carry them, still has a majority.
-   */
+  /** A deadline becomes final one sync after its segment is committed. */
   static void awaitFinalDeadlines(OriginReplica replica, List<SegmentId> segments)
       throws InterruptedException {
     for (int attempt = 0; attempt < DEADLINE_POLL_COUNT; attempt++) {
-      if (replica.queryMatch(match -> segments.stream().allMatch(match::hasRecordedDeadline))) {
+      if (replica.queryMatch(match -> segments.stream().allMatch(match::hasKnownDeadline))) {
         return;
       }
       Thread.sleep(DEADLINE_POLL_MS);
     }
-    replica.awaitCurrent();
+    throw new CommandException(
+        CommandResult.Status.UNAVAILABLE, "the deadline of the latest segment is not final yet");
   }
 
   /** Returns 0 if the request means the latest stream of its name. */

@@ -8,7 +8,6 @@ import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
-import org.gareplay.server.message.SegmentDeadline;
 import org.gareplay.server.origin.entry.AccessBackup;
 import org.gareplay.server.origin.entry.CarriedAccess;
 import org.gareplay.server.origin.entry.Command;
@@ -19,6 +18,8 @@ import org.gareplay.server.origin.entry.Upload;
 import org.gareplay.server.origin.replica.ClientTransport;
 import org.gareplay.server.origin.replica.ClientTransport.Client;
 import org.gareplay.server.origin.replica.CommitReceipts;
+import org.gareplay.server.origin.replica.DeadlineReplicator;
+import org.gareplay.server.origin.replica.DeadlineStore;
 import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.replica.OriginConfig;
@@ -65,6 +66,7 @@ public final class Origin {
   private final SectorPeaks peaks = new SectorPeaks();
   private final AccessBackup accessBackup;
   private final EntryWriter entries;
+  private final DeadlineReplicator deadlines;
   private final PublicationService publications;
   private final FeedService feed;
   private final ReadBarrier barrier;
@@ -99,11 +101,13 @@ public final class Origin {
     CarriedAccess carried = CarriedAccess.readFile(disk);
     state.getAccess().setCarriedAccess(carried);
     Replica replica = new Replica(config, host, context, log, state);
-    time = new MatchTimeService(replica);
+    DeadlineStore deadlineStore = new DeadlineStore(replica);
+    time = new MatchTimeService(replica, deadlineStore);
     receipts = new CommitReceipts(replica, time);
     clients = new ClientTransport(replica);
     accessBackup = new AccessBackup(disk, carried.resetPhoneIds());
     entries = new EntryWriter(replica, time, peaks, accessBackup);
+    deadlines = new DeadlineReplicator(replica, time, deadlineStore);
     feed = new FeedService(replica, time, clients);
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, time, sessionId);
@@ -119,7 +123,8 @@ public final class Origin {
             commands,
             receipts,
             !DirectoryMarkers.readRetiredIds(disk).isEmpty());
-    publications = new PublicationService(replica, time, entries, feed, ingest::onSegmentPublished);
+    publications =
+        new PublicationService(replica, time, entries, deadlines, feed, ingest::onSegmentPublished);
   }
 
   /** Handles a message from an authenticated peer. */
@@ -349,6 +354,7 @@ public final class Origin {
       log.runDueTasks(logListener);
       time.runDueTasks();
       ingest.startReplication();
+      deadlines.advanceRounds();
       publications.publishChanges();
       ingest.acknowledgePublishedSegments();
       carriedAccess.submitDueCommand();
@@ -378,6 +384,7 @@ public final class Origin {
     public void onLeadershipChanged() {
       time.onLeadershipChanged();
       entries.onLeadershipChanged();
+      deadlines.onLeadershipChanged();
       ingest.onLeadershipChanged();
       commands.onLeadershipChanged();
       publications.onLeadershipChanged();
@@ -398,7 +405,8 @@ public final class Origin {
         case PING -> time.onPing(replicaId, in);
         case PONG -> time.onPong(replicaId, in);
         case CLOCK_SAMPLE -> time.onClockSample(in);
-        case DEADLINE -> state.raiseUnrecordedDeadline(SegmentDeadline.readFrom(in));
+        case DEADLINE_PROPOSAL -> deadlines.onProposal(replicaId, in);
+        case DEADLINE_STORED -> deadlines.onProposalStored(in);
         case FROM_PUBLISHER ->
             dispatchPublisherMessage(new Client(replicaId, in.readInt32()), in.readBlob());
         case FROM_EDGE -> dispatchEdgeMessage(new Client(replicaId, in.readInt32()), in.readBlob());

@@ -1,12 +1,12 @@
 package org.gareplay.server.originserver;
 
-import org.gareplay.server.runtime.OriginReplica;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.ToDoubleFunction;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.runtime.OriginReplica;
 
 /** Exposes a replica's {@link OriginStatus} as meters. */
 final class OriginMetrics {
@@ -50,8 +50,14 @@ final class OriginMetrics {
         status -> status.replica().lastSyncUs() / 1e6);
     registerGauge("clips", "Clips of the match", OriginStatus::clipCount);
     registerGauge("edges", "Edges that are connected to the replica", OriginStatus::edgeCount);
-    registerGauge("withheld.segments", "Spooled segments that wait for an operator to publish or discard them", status -> status.ingest().countWithheldSegments());
-    registerCounter("dropped.video.seconds", "Live video that publishers have dropped", status -> status.ingest().sumDroppedMs() / 1e3);
+    registerGauge(
+        "withheld.segments",
+        "Spooled segments that wait for an operator to publish or discard them",
+        status -> status.ingest().countWithheldSegments());
+    registerCounter(
+        "dropped.video.seconds",
+        "Live video that publishers have dropped",
+        status -> status.ingest().sumDroppedMs() / 1e3);
     registerCounter("segments", "Saved segments of the match", OriginStatus::segmentCount);
     registerCounter(
         "malformed.messages",

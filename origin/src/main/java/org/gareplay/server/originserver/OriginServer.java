@@ -18,7 +18,6 @@ import org.gareplay.server.api.StreamRoutes;
 import org.gareplay.server.api.TicketRoutes;
 import org.gareplay.server.api.UploadRoutes;
 import org.gareplay.server.fancamera.FeedRoutes;
-import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;

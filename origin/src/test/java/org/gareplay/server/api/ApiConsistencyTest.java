@@ -33,7 +33,6 @@ import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
-import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.Upload;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.runtime.OriginReplica;
@@ -183,7 +182,7 @@ class ApiConsistencyTest {
   }
 
   @Test
-  void shouldListNoDeadlineThatOnlyAnIsolatedLeaderKnows() throws Exception {
+  void shouldKeepTheDeadlineThatAnIsolatedLeaderLists() throws Exception {
     AtomicReference<SegmentId> segment = new AtomicReference<>();
     origins.publicationListener =
         (id, record) -> {
@@ -195,8 +194,14 @@ class ApiConsistencyTest {
     origins.publishRecording("isolated", recording);
     OriginReplica former = origins.servers[origins.isolatedIds.iterator().next()].getReplica();
 
-    assertThatThrownBy(() -> StreamRoutes.awaitFinalDeadlines(former, List.of(segment.get())))
-        .isInstanceOf(CommandException.class);
+    OriginReplica other =
+        origins.servers[(origins.isolatedIds.iterator().next() + 1) % 3].getReplica();
+    other.awaitCurrent();
+    StreamRoutes.awaitFinalDeadlines(former, List.of(segment.get()));
+    StreamRoutes.awaitFinalDeadlines(other, List.of(segment.get()));
+
+    assertThat(former.<Manifest>queryMatch(match -> match.readManifest(segment.get())))
+        .isEqualTo(other.queryMatch(match -> match.readManifest(segment.get())));
   }
 
   @Test

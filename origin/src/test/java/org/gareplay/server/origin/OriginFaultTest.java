@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OriginFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void shouldRelayGenerationsDuringCaptureAndPublishAfterTwoSyncs(int replicaCount) {
+  void shouldRelayGenerationsDuringCaptureAndPublishAfterThreeSyncs(int replicaCount) {
     try (VirtualCluster cluster = new VirtualCluster(replicaCount, 1)) {
       cluster.chunkBytes = 300_000;
       cluster.advanceMs(8100);
@@ -33,7 +33,7 @@ class OriginFaultTest {
       for (Manifest manifest : cluster.edge.manifests.values()) {
         long captureEndMs = 2000L * (manifest.segment().number() + 1);
         long publishedMs = cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000 - 1;
-        assertThat(publishedMs - captureEndMs).isBetween(10L, 15L);
+        assertThat(publishedMs - captureEndMs).isBetween(15L, 20L);
         assertThat(manifest.deadlineMs() - publishedMs).isBetween(1997L, 2000L);
         assertThat(cluster.edge.generationTimesUs.keySet()).containsAll(manifest.generations());
         assertThat(cluster.edge.generationTimesUs.get(manifest.generations().get(0)) / 1000)
@@ -197,7 +197,7 @@ class OriginFaultTest {
       int leaderId = cluster.getLeaderId();
       cluster.nodes.get((leaderId + 1) % 3).fsyncUs = 400_000;
       cluster.nodes.get((leaderId + 2) % 3).fsyncUs = 700_000;
-      cluster.advanceMs(900);
+      cluster.advanceMs(1300);
       assertThat(cluster.published).isEmpty();
       cluster.advanceMs(20);
       assertThat(cluster.published).hasSize(1);

@@ -57,7 +57,7 @@ class StreamPriorityTest extends ThreeReplicaFixture {
     assertThat(publishers)
         .flatExtracting(node -> node.manifests)
         .extracting(manifest -> manifest.deadlineMs() - manifest.capturedAtMs())
-        .allMatch(delayMs -> delayMs < VirtualCluster.PLAYOUT_DELAY_MS + 5 * fsyncMs + 10);
+        .allMatch(delayMs -> delayMs < VirtualCluster.PLAYOUT_DELAY_MS + 7 * fsyncMs + 10);
   }
 
   /** The disks store at most 12 of 15 files per second. An outage first leaves a backlog. */

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signed timeline, the deadlines that it promises, and the paths on which it reaches edges. */
 class TimelineTest extends ShortSegmentFixture {
@@ -191,16 +190,21 @@ class TimelineTest extends ShortSegmentFixture {
     cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 1000L * fsyncMs);
     cluster.advanceMs(30_000);
 
+    // On a busy disk, the leader cannot tell whether a deadline will wait for a running sync.
+    long errorMs = fsyncMs > 100 ? fsyncMs : 0;
     for (Manifest manifest : cluster.edge.manifests.values()) {
       long arrivalMs = cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000;
       assertThat(manifest.deadlineMs() - arrivalMs)
-          .isBetween(PLAYOUT_DELAY_MS - 2L, PLAYOUT_DELAY_MS + 10L);
-      assertThat(arrivalMs - manifest.capturedAtMs()).isLessThan(4 * fsyncMs + 10);
+          .isBetween(PLAYOUT_DELAY_MS - 2L - errorMs, PLAYOUT_DELAY_MS + 10L + errorMs);
+      assertThat(arrivalMs - manifest.capturedAtMs()).isLessThan(6 * fsyncMs + 10);
     }
-    assertThat(cluster.edge.manifests.size()).isGreaterThan(2 * (165 - 4 * fsyncMs / 200 - 2));
+    assertThat(cluster.edge.manifests.size()).isGreaterThan(2 * (165 - 6 * fsyncMs / 200 - 2));
   }
 
-  /** The leader crashes at each step of a commit, which takes about 13 ms. */
+  /**
+   * The leader crashes at each step of a commit, which takes about 20 ms. Only a crash between the
+   * proposal of a deadline and its publication takes the failover out of the playout delay.
+   */
   @Test
   void shouldKeepThePlayoutDelayAndOneDeadlineThroughAFailoverDuringACommit() {
     for (int round = 0; round < 20; round++) {
@@ -213,17 +217,20 @@ class TimelineTest extends ShortSegmentFixture {
     }
     cluster.assertConverged();
 
-    assertThat(cluster.changedDeadlineCount).isZero();
     assertThat(cluster.edge.manifests).isEqualTo(cluster.published);
+    int shortenedCount = 0;
     for (Manifest manifest : cluster.published.values()) {
-      assertThat(
-              manifest.deadlineMs() - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000)
-          .isGreaterThan(PLAYOUT_DELAY_MS - 10);
+      long delayMs =
+          manifest.deadlineMs() - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000;
+      assertThat(delayMs).isGreaterThan(PLAYOUT_DELAY_MS - 1000);
+      shortenedCount += delayMs > PLAYOUT_DELAY_MS - 10 ? 0 : 1;
       for (int id = 0; id < 3; id++) {
         assertThat(cluster.getOrigin(id).getMatch().readManifest(manifest.segment()))
             .isEqualTo(manifest);
       }
     }
+    // The proposal takes 7 ms, and each segment has two renditions.
+    assertThat(shortenedCount).isLessThanOrEqualTo(2 * 7);
   }
 
   @Test
@@ -232,7 +239,7 @@ class TimelineTest extends ShortSegmentFixture {
     IntStream.range(0, 3).forEach(cluster::startNode);
     cluster.advanceMs(5000);
 
-    assertThat(cluster.changedDeadlineCount).isZero();
+    assertOneDeadline();
   }
 
   /** A killed process loses none of its writes, whereas a power loss drops the unsynced ones. */
@@ -254,7 +261,7 @@ class TimelineTest extends ShortSegmentFixture {
     MatchState match = cluster.getOrigin(0).getMatch();
     assertThat(cluster.acknowledged)
         .allMatch(manifest -> manifest.equals(match.readManifest(manifest.segment())));
-    assertThat(powerLost ? 0 : cluster.changedDeadlineCount).isZero();
+    assertOneDeadline();
   }
 
   @ParameterizedTest
@@ -264,20 +271,44 @@ class TimelineTest extends ShortSegmentFixture {
     cluster.advanceMs(5000);
 
     assertThat(cluster.acknowledged.size()).isGreaterThan(30);
-    assertThat(cluster.changedDeadlineCount).isZero();
+    assertOneDeadline();
   }
 
   @Test
-  @ExpectedToFail("No reachable server knows whether the manifest left")
   void shouldKeepADeadlineThatOnlyACrashedEdgeHasReceived() {
     loseNextDeadline(true);
     cluster.restartNode(EDGE, StartMode.NORMAL);
     cluster.advanceMs(5000);
 
-    assertThat(cluster.changedDeadlineCount).isZero();
+    assertOneDeadline();
   }
 
-  /** The leader publishes one more segment, whose deadline reaches no other replica's disk. */
+  /** Only the leader and one follower have the deadline, and only one of them returns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldLearnADeadlineFromEitherDiskAfterAPowerLoss(boolean leaderReturns) {
+    int leaderId = cluster.getLeaderId();
+    setCut(leaderId, (leaderId + 2) % 3, true);
+    int publishedCount = cluster.published.size();
+    while (cluster.published.size() == publishedCount) {
+      cluster.runNextEvent();
+    }
+    for (int id = 0; id < 3; id++) {
+      cluster.nodes.get(id).disk.cutPower();
+      cluster.crashNode(id);
+    }
+    setCut(leaderId, (leaderId + 2) % 3, false);
+    cluster.restartNode(EDGE, StartMode.NORMAL);
+    cluster.advanceMs(3000);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(20);
+    cluster.crashNode(leaderReturns ? (leaderId + 1) % 3 : leaderId);
+    cluster.advanceMs(5000);
+
+    assertOneDeadline();
+  }
+
+  /** The leader publishes one more segment, after which no message reaches a replica. */
   private void loseNextDeadline(boolean powerLost) {
     int leaderId = cluster.getLeaderId();
     int publishedCount = cluster.published.size();
@@ -337,6 +368,14 @@ class TimelineTest extends ShortSegmentFixture {
     }
 
     assertThat(answers).containsOnly(cluster.published.get(next));
+  }
+
+  /** The cluster itself fails if two leaders publish different manifests of one segment. */
+  private void assertOneDeadline() {
+    MatchState match = cluster.getOrigin(cluster.getLeaderId()).getMatch();
+    assertThat(cluster.published.values())
+        .hasSizeGreaterThan(30)
+        .allMatch(manifest -> manifest.equals(match.readManifest(manifest.segment())));
   }
 
   private void setCut(int firstId, int secondId, boolean cut) {

@@ -193,18 +193,8 @@ final class VirtualCluster implements AutoCloseable {
     @Override
     public void onPublished(SignedRecord record) {
       if (record.getBody() instanceof Manifest manifest) {
-        int term = origin.getStatus().replica().term();
-        Manifest first = published.computeIfAbsent(manifest.segment(), segment -> manifest);
-        int firstTerm = publicationTerms.computeIfAbsent(manifest.segment(), segment -> term);
-        if (!manifest.equals(first)) {
-          assertThat(term).isGreaterThan(firstTerm);
-          assertThat(manifest)
-              .usingRecursiveComparison()
-              .ignoringFields("deadlineMs")
-              .isEqualTo(first);
-          assertThat(manifest.deadlineMs()).isGreaterThan(first.deadlineMs());
-          changedDeadlineCount++;
-        }
+        assertThat(manifest)
+            .isEqualTo(published.computeIfAbsent(manifest.segment(), segment -> manifest));
       }
     }
 
@@ -322,14 +312,11 @@ final class VirtualCluster implements AutoCloseable {
   /** Whether the next run of the publisher sends its withheld segments. */
   boolean releasing;
 
-  int changedDeadlineCount;
-
   /** Takes effect when the publisher starts. Segments last a multiple of 200 ms. */
   StreamFormat format;
 
   long nowUs;
 
-  private final Map<SegmentId, Integer> publicationTerms = new HashMap<>();
   private final int replicaCount;
   private final long seed;
   private final PriorityQueue<Event> events =

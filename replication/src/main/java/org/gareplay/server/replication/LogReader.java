@@ -17,6 +17,7 @@ final class LogReader {
   static final int ENTRY_RECORD = 2;
   static final int COMMIT_RECORD = 3;
   static final int SEAL_RECORD = 4;
+  static final int NOTE_RECORD = 5;
 
   static final int MAX_RECORD_BYTES = Operation.MAX_PAYLOAD_BYTES + 96;
   private static final int WINDOW_BYTES = 1 << 20;

@@ -45,6 +45,7 @@ final class LogStore implements RaftStore {
   private final List<LogEntry> entries = new ArrayList<>();
   private final ArrayDeque<DeferredAction> deferredActions = new ArrayDeque<>();
   private final Exclusions exclusions = new Exclusions();
+  private final ArrayDeque<byte[]> loadedNotes = new ArrayDeque<>();
   private final long loadedBytes;
   private long writtenBytes;
   private long durableBytes;
@@ -134,6 +135,11 @@ final class LogStore implements RaftStore {
       addEntry(entry, writtenBytes, record.frameBytes());
     } else if (record.type() == COMMIT_RECORD) {
       commitIndex = Math.max(commitIndex, fields.readInt32("commit index", 0, entries.size()));
+    } else if (record.type() == LogReader.NOTE_RECORD) {
+      loadedNotes.add(fields.readBytes(fields.getRemaining()));
+      if (loadedNotes.size() > ReplicatedLog.MAX_LOADED_NOTE_COUNT) {
+        loadedNotes.remove();
+      }
     } else if (record.type() != SEAL_RECORD) {
       loadState(LogReader.State.readFrom(fields));
     }
@@ -317,6 +323,14 @@ final class LogStore implements RaftStore {
       commitIndex = index;
       appendRecord(startRecord(COMMIT_RECORD).writeInt32((int) index));
     }
+  }
+
+  void writeNote(byte[] note) {
+    writeRecord(startRecord(LogReader.NOTE_RECORD).writeBytes(note));
+  }
+
+  List<byte[]> listLoadedNotes() {
+    return List.copyOf(loadedNotes);
   }
 
   /** Records that the log holds every committed entry. Any later record voids that. */

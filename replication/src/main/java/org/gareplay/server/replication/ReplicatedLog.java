@@ -34,6 +34,9 @@ public final class ReplicatedLog {
    */
   private static final int MAX_MAINTENANCE_ENTRY_COUNT = 2_090_000;
 
+  /** Twice the segments that all publishers can have in flight. */
+  static final int MAX_LOADED_NOTE_COUNT = 1024;
+
   private static final long WAIT_WARNING_INTERVAL_US = 10_000_000;
 
   /** The application. It may call the log from these methods. */
@@ -353,14 +356,20 @@ public final class ReplicatedLog {
     Objects.requireNonNull(raft).proposeEntry(payload, blob);
   }
 
-  /** Appends the proposed entries to the log file now, so that they survive this process. */
-  public void writeProposedEntries() {
-    Objects.requireNonNull(raft).runDueTasks();
+  /**
+   * Appends records that are not replicated to the log's file, where they share its syncs. Calls
+   * {@code onDurable} after the sync, or never if the disk is full.
+   */
+  public void writeNotes(List<byte[]> notes, Runnable onDurable) {
+    if (context.getDisk().getFreeBytes() >= RaftDriver.VOTE_RESERVED_BYTES) {
+      notes.forEach(store::writeNote);
+      store.runWhenDurable(onDurable);
+    }
   }
 
-  /** Runs {@code action} once the entries that were written so far are durable on this replica. */
-  public void runWhenDurable(Runnable action) {
-    store.runWhenDurable(action);
+  /** Returns the last {@link #MAX_LOADED_NOTE_COUNT} notes of earlier runs, oldest first. */
+  public List<byte[]> listLoadedNotes() {
+    return store.listLoadedNotes();
   }
 
   /** Exempts the entry that is being applied from the limits. At most every second one may be. */

@@ -2,7 +2,6 @@ package org.gareplay.server.feed;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -36,9 +35,6 @@ public final class OriginFeed {
   /** With the next heartbeat, a follower serves the edge before its timeline is 400 ms old. */
   private static final long LEADER_TIMEOUT_US = 200_000;
 
-  /** After two unanswered heartbeats, and thus before any election, the replicas get deadlines. */
-  private static final long DEADLINE_REPORT_DELAY_US = 2 * SUBSCRIPTION_INTERVAL_US;
-
   /** Covers the usual election of a new leader. */
   private static final long CONNECTION_TIMEOUT_US = 1_000_000;
 
@@ -48,9 +44,6 @@ public final class OriginFeed {
   private record UnansweredFetch(int replicaId, long sentUs) {}
 
   private final Map<SegmentId, UnansweredFetch> unansweredFetches = new HashMap<>();
-
-  /** The latest deadlines, oldest first. A failing leader may have told no other replica. */
-  private final Map<SegmentId, Long> deadlinesMs = new LinkedHashMap<>();
 
   private final int edgeId;
   private final int replicaCount;
@@ -228,7 +221,6 @@ public final class OriginFeed {
       clipSequence = 0;
       outdatedSequence = 0;
       pagedEntries.clear();
-      deadlinesMs.clear();
     }
   }
 
@@ -269,8 +261,6 @@ public final class OriginFeed {
       edge.onRecord(clock.toMatchUs(nowUs), record);
       if (record.getBody() instanceof ClipEntry entry && entry.sequence() == clipSequence + 1) {
         clipSequence++;
-      } else if (record.getBody() instanceof Manifest manifest) {
-        rememberDeadline(manifest);
       } else if (record.getBody() instanceof Directory) {
         pagedEntries.forEach(paged -> edge.onRecord(clock.toMatchUs(nowUs), paged));
         pagedEntries.clear();
@@ -279,13 +269,6 @@ public final class OriginFeed {
           outdatedSequence = clipSequence;
         }
       }
-    }
-  }
-
-  private void rememberDeadline(Manifest manifest) {
-    deadlinesMs.merge(manifest.segment().withRendition(0), manifest.deadlineMs(), Math::max);
-    if (deadlinesMs.size() > OriginMessage.Subscription.MAX_DEADLINE_COUNT) {
-      deadlinesMs.remove(deadlinesMs.keySet().iterator().next());
     }
   }
 
@@ -366,10 +349,7 @@ public final class OriginFeed {
                 clipSequence,
                 outdatedSequence,
                 link.getRelayId(),
-                position == 0 || position < requiredPosition || nowUs >= recordsDueUs,
-                isConnected(nowUs + CONNECTION_TIMEOUT_US - DEADLINE_REPORT_DELAY_US)
-                    ? Map.of()
-                    : deadlinesMs)
+                position == 0 || position < requiredPosition || nowUs >= recordsDueUs)
             .toBytes());
   }
 }

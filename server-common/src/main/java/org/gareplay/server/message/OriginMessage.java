@@ -1,8 +1,6 @@
 package org.gareplay.server.message;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
@@ -83,8 +81,7 @@ public sealed interface OriginMessage {
               in.readInt32("clip sequence", 0, 1 << 24),
               in.readInt32("outdated sequence", 0, 1 << 24),
               in.readInt8(),
-              in.readBoolean(),
-              Subscription.readDeadlines(in));
+              in.readBoolean());
       case 7 ->
           new Records(
               in.readInt64(),
@@ -429,7 +426,6 @@ public sealed interface OriginMessage {
    * @param relayId the follower through which the edge wants generations, or -1 for none
    * @param replayRequested whether pushes had a gap or have stopped; otherwise they are only
    *     delayed
-   * @param deadlinesMs the latest deadlines that the edge has received, while it hears no leader
    */
   record Subscription(
       Heartbeat heartbeat,
@@ -439,11 +435,8 @@ public sealed interface OriginMessage {
       int clipSequence,
       int outdatedSequence,
       int relayId,
-      boolean replayRequested,
-      Map<SegmentId, Long> deadlinesMs)
+      boolean replayRequested)
       implements OriginMessage {
-    public static final int MAX_DEADLINE_COUNT = 128;
-
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat
@@ -454,17 +447,7 @@ public sealed interface OriginMessage {
           .writeInt32(clipSequence)
           .writeInt32(outdatedSequence)
           .writeInt8(relayId)
-          .writeBoolean(replayRequested)
-          .writeList(
-              deadlinesMs.entrySet(),
-              (out, deadline) -> deadline.getKey().writeTo(out).writeInt64(deadline.getValue()));
-    }
-
-    static Map<SegmentId, Long> readDeadlines(WireReader in) {
-      Map<SegmentId, Long> deadlinesMs = new HashMap<>();
-      in.readList(MAX_DEADLINE_COUNT, SegmentDeadline::readFrom)
-          .forEach(deadline -> deadlinesMs.put(deadline.segment(), deadline.deadlineMs()));
-      return deadlinesMs;
+          .writeBoolean(replayRequested);
     }
   }
 

@@ -2,10 +2,7 @@ package org.gareplay.server.origin.replica;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.message.SegmentDeadline;
@@ -31,9 +28,6 @@ public final class EntryWriter {
   private final AccessBackup accessBackup;
   private final ArrayDeque<SegmentDeadline> deadlines = new ArrayDeque<>();
 
-  /** The match time at which the entry of each unrecorded deadline became durable here. */
-  private final Map<SegmentId, Long> syncedAtMsBySegment = new HashMap<>();
-
   private long lastProposalMs;
 
   public EntryWriter(
@@ -47,7 +41,6 @@ public final class EntryWriter {
 
   public void onLeadershipChanged() {
     deadlines.clear();
-    syncedAtMsBySegment.clear();
     lastProposalMs = state.getLastEntryTimeMs();
   }
 
@@ -87,12 +80,7 @@ public final class EntryWriter {
     while ((!deadlines.isEmpty() || time.getNowMs() - lastProposalMs >= MAX_ENTRY_INTERVAL_MS)
         && time.canPropose()
         && log.findSpaceProblem(false) == null) {
-      int term = log.getTerm();
-      List<SegmentDeadline> batch =
-          deadlines.stream().limit(MatchEntry.MAX_DEADLINE_COUNT).toList();
       proposeChange(Change.NONE, null);
-      log.writeProposedEntries();
-      log.runWhenDurable(() -> onDeadlinesSynced(term, batch));
     }
     // Like video, peaks leave the reserves of the log and the disks to other entries.
     while (time.isServing()
@@ -100,21 +88,5 @@ public final class EntryWriter {
         && log.findSpaceProblem(true) == null) {
       proposeEntry(Change.NONE, peaks.takeUnrecorded(time.getNowMs()), null, null);
     }
-  }
-
-  private void onDeadlinesSynced(int term, List<SegmentDeadline> batch) {
-    syncedAtMsBySegment.keySet().removeIf(state::hasRecordedDeadline);
-    if (term == log.getTerm()) {
-      batch.forEach(deadline -> syncedAtMsBySegment.put(deadline.segment(), time.getNowMs()));
-    }
-  }
-
-  /**
-   * Returns whether later leaders keep the deadline of a saved segment. Its entry may wait behind
-   * seconds of video, so this replica's disk and a follower's answer to a later ping suffice too.
-   */
-  public boolean isDeadlineFinal(SegmentId segment) {
-    return state.hasRecordedDeadline(segment)
-        || syncedAtMsBySegment.getOrDefault(segment, Long.MAX_VALUE) < time.getConfirmedTimeMs();
   }
 }

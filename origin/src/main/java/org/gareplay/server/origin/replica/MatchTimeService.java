@@ -52,6 +52,7 @@ public final class MatchTimeService {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
+  private final DeadlineStore deadlineStore;
   private final MatchClock clock = new MatchClock();
 
   /** The last known wall-clock time minus match time of each replica. */
@@ -75,10 +76,12 @@ public final class MatchTimeService {
   private long confirmedAtUs = NEVER_US;
 
   private long confirmedTimeMs;
+  private long roundTripUs;
   private long servedUs;
   private long lastEventUs;
 
-  public MatchTimeService(Replica replica) {
+  public MatchTimeService(Replica replica, DeadlineStore deadlineStore) {
+    this.deadlineStore = deadlineStore;
     host = replica.host();
     context = replica.context();
     log = replica.log();
@@ -132,6 +135,11 @@ public final class MatchTimeService {
   /** Returns a match time at which no later leader existed yet. Requires {@link #isServing}. */
   public long getConfirmedTimeMs() {
     return confirmedTimeMs;
+  }
+
+  /** Returns the latest round trip to the faster follower. */
+  long getRoundTripUs() {
+    return roundTripUs;
   }
 
   /** Returns the leader's answer to a client's heartbeat. */
@@ -272,10 +280,10 @@ public final class MatchTimeService {
     int term = in.readInt32();
     long sentUs = in.readInt64();
     long timeMs = OriginMessage.readTime(in);
-    List<SegmentDeadline> deadlines = readDeadlines(in);
+    List<SegmentDeadline> deadlines = in.readList(Integer.MAX_VALUE, SegmentDeadline::readFrom);
     long nowUs = context.getNowUs();
     if (term == log.getTerm()) {
-      deadlines.forEach(state::raiseUnrecordedDeadline);
+      deadlines.forEach(state::addFinalDeadline);
       // The next leader's majority includes a replica that has seen each signed time.
       advanceClock(1000 * timeMs);
       log.sendControlMessage(
@@ -288,7 +296,7 @@ public final class MatchTimeService {
                 .writeInt64(timeMs);
             out.writeInt64(nowUs).writeInt64(clock.getWitnessUs(nowUs));
             out.writeInt64(getWallClockMs() - getNowMs());
-            out.writeList(state.listUnrecordedDeadlines(), SegmentDeadline::writeDeadline);
+            deadlineStore.writeReport(out);
             out.writeBoolean(state.getAccess().hasCarriedAccess());
           });
     }
@@ -301,16 +309,13 @@ public final class MatchTimeService {
     long pongSentUs = in.readInt64();
     long witnessUs = OriginMessage.readTime(in);
     long wallOffsetMs = in.readInt64();
-    List<SegmentDeadline> deadlines = readDeadlines(in);
+    deadlineStore.readReport(in);
     boolean accessCarried = in.readBoolean();
     if (!log.isLeader() || term != log.getTerm()) {
       return;
     }
     if (context.getNowUs() - pingSentUs < CONFIRMATION_TIMEOUT_US) {
       log.markLeadershipConfirmed();
-    }
-    if (confirmedAtUs == NEVER_US) {
-      deadlines.forEach(state::raiseUnrecordedDeadline);
     }
     onWitness(witnessUs);
     if (witnessUs != MatchClock.UNKNOWN) {
@@ -335,11 +340,6 @@ public final class MatchTimeService {
     }
   }
 
-  /** Pings and their answers carry these, so the next leader learns each confirmed deadline. */
-  private static List<SegmentDeadline> readDeadlines(WireReader in) {
-    return in.readList(Integer.MAX_VALUE, SegmentDeadline::readFrom);
-  }
-
   public void onClockSample(WireReader in) {
     if (in.readInt32() == log.getTerm() && !log.isLeader()) {
       clock.addSample(in.readInt64(), context.getNowUs(), OriginMessage.readTime(in));
@@ -351,6 +351,7 @@ public final class MatchTimeService {
   /** The leader and one follower are a majority, because there are at most three replicas. */
   private void confirmLeadership(long pingSentUs, long pingTimeMs) {
     if (pingTimeMs != MatchClock.UNKNOWN && pingSentUs >= Math.max(firstPingUs, confirmedAtUs)) {
+      roundTripUs = pingSentUs > confirmedAtUs ? context.getNowUs() - pingSentUs : roundTripUs;
       confirmedAtUs = pingSentUs;
       confirmedTimeMs = pingTimeMs;
     }

@@ -11,12 +11,13 @@ public enum PeerMessageKind {
   PING,
   PONG,
   CLOCK_SAMPLE,
-  DEADLINE,
+  DEADLINE_PROPOSAL,
   FROM_PUBLISHER,
   FROM_EDGE,
   TO_CLIENTS,
   BARRIER_REQUEST,
-  BARRIER_REPLY;
+  BARRIER_REPLY,
+  DEADLINE_STORED;
 
   private static final List<PeerMessageKind> KINDS = List.of(values());
 

@@ -48,9 +48,6 @@ public final class FeedService {
     List<Integer> replayedState = List.of();
 
     long replayExpiryUs;
-
-    long matchId;
-    Map<SegmentId, Long> deadlinesMs = Map.of();
   }
 
   private final OriginHost host;
@@ -67,7 +64,10 @@ public final class FeedService {
 
   private int cachedBytes;
   private @Nullable SignedRecord cachedDirectory;
-  private int position;
+  private int lastRecordIndex;
+
+  /** The log index of the first change that the leader still withholds. */
+  private int withheldIndex = Integer.MAX_VALUE;
 
   /** The position of an edge that has received all of this leader's messages. */
   private int pushedPosition;
@@ -102,12 +102,23 @@ public final class FeedService {
   }
 
   void onEntryApplied(int logIndex) {
-    position = logIndex;
+    lastRecordIndex = logIndex;
+  }
+
+  /**
+   * Keeps the edges' position below {@code logIndex}, so that they notice if they miss its push.
+   */
+  void setWithheldIndex(int logIndex) {
+    withheldIndex = logIndex;
+  }
+
+  private int getPosition() {
+    return Math.min(lastRecordIndex, withheldIndex - 1);
   }
 
   /** Makes edges ask for the records that the previous leader committed but did not push. */
   void resetPosition() {
-    pushedPosition = position;
+    pushedPosition = getPosition();
   }
 
   void pushGeneration(SignedRecord announcement, byte[] content) {
@@ -116,7 +127,7 @@ public final class FeedService {
     clients.sendMessage(receivers, new OriginMessage.Generation(announcement, content));
   }
 
-  /** Pushes {@code changes}, which cover all entries that were applied since the previous push. */
+  /** Pushes {@code changes}, which cover all entries from the previous push to the position. */
   void pushRecords(List<SignedRecord> changes) {
     List<SignedRecord> records = new ArrayList<>(changes);
     int keyIndex = Objects.requireNonNull(state.getDirectoryRecord()).getKeyIndex();
@@ -130,10 +141,10 @@ public final class FeedService {
         new OriginMessage.Records(
             state.getDirectory().matchId(),
             pushedPosition,
-            position,
+            getPosition(),
             records,
             state.getAccess().findUpdateAfter(pushedPosition, state.getDirectory().matchId())));
-    pushedPosition = position;
+    pushedPosition = getPosition();
   }
 
   public void onEdgeMessage(OriginMessage.EdgeMessage message) {
@@ -151,8 +162,6 @@ public final class FeedService {
     }
     Subscriber subscriber = subscribers.computeIfAbsent(client, key -> new Subscriber());
     subscriber.edgeId = subscription.edgeId();
-    subscriber.matchId = subscription.matchId();
-    subscriber.deadlinesMs = subscription.deadlinesMs();
     subscriber.expiryUs = nowUs + timeoutUs;
     selectVideoPath(subscription.edgeId(), subscription.relayId());
     if (time.isServing()) {
@@ -165,17 +174,6 @@ public final class FeedService {
       clients.sendMessage(client, time.createStaleReply(subscription.heartbeat().sentUs()));
       sendDueReplay(client, subscriber, subscription);
     }
-  }
-
-  /**
-   * Returns the deadline that an earlier leader has pushed to an edge, or 0 if none reports one.
-   */
-  long findPushedDeadlineMs(SegmentId segment) {
-    return subscribers.values().stream()
-        .filter(subscriber -> subscriber.matchId == state.getDirectory().matchId())
-        .mapToLong(subscriber -> subscriber.deadlinesMs.getOrDefault(segment, 0L))
-        .max()
-        .orElse(0);
   }
 
   private void selectVideoPath(int edgeId, int relayId) {
@@ -205,13 +203,13 @@ public final class FeedService {
     int knownPosition = sameMatch ? subscription.position() : 0;
     int knownSequence = sameMatch ? subscription.clipSequence() : 0;
     List<Integer> knownState = List.of(knownPosition, knownSequence);
-    if (knownPosition >= position
+    if (knownPosition >= getPosition()
         || (sameMatch && !subscription.replayRequested())
         || (knownState.equals(subscriber.replayedState)
             && context.getNowUs() < subscriber.replayExpiryUs)) {
       return;
     }
-    byte[] replay = replays.createReplay(knownPosition, knownSequence, position).toBytes();
+    byte[] replay = replays.createReplay(knownPosition, knownSequence, getPosition()).toBytes();
     subscriber.replayedState = knownState;
     subscriber.replayExpiryUs = context.getNowUs() + REPLAY_TIMEOUT_US + replay.length;
     clients.sendBytes(List.of(client), replay);
@@ -247,9 +245,7 @@ public final class FeedService {
         return;
       }
       answer = stored.toBytes();
-      if (state.hasRecordedDeadline(segment)) {
-        cacheAnswer(segment, answer);
-      }
+      cacheAnswer(segment, answer);
     }
     host.sendToClient(connectionId, answer);
   }

@@ -2,8 +2,12 @@ package org.gareplay.server.origin.service;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
@@ -13,35 +17,46 @@ import org.gareplay.server.message.SegmentDeadline;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.replica.DeadlineReplicator;
 import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.replica.OriginHost;
-import org.gareplay.server.origin.replica.PeerMessageKind;
 import org.gareplay.server.origin.replica.Replica;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SegmentIndex;
 import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes what the log has committed: it signs the deadlines of live segments, and the timeline.
  *
- * <p>A deadline is chosen after the commit. Its entry is written before the manifest leaves, and
- * the followers hear of it at once, so the next leader keeps it. A segment that no leader is known
- * to have published gets the whole playout delay from the next one.
+ * <p>A deadline is chosen after the commit, and signed only once it is final, so a segment never
+ * has two. A leader that crashes in between shortens that segment's playout delay.
  */
 public final class PublicationService {
+  /** Has either a record or a live segment. */
+  private record PendingChange(
+      int logIndex, @Nullable SignedRecord record, @Nullable SegmentId segment) {}
+
   private final OriginHost host;
   private final ReplicatedLog log;
   private final MatchState state;
   private final MatchTimeService time;
   private final EntryWriter entries;
+  private final DeadlineReplicator deadlines;
   private final FeedService feed;
 
-  /** The committed changes that this leader has not published yet. */
-  private final ArrayDeque<Change> changes = new ArrayDeque<>();
+  /** In log order, the committed changes that this leader has not published yet. */
+  private final ArrayDeque<PendingChange> changes = new ArrayDeque<>();
 
-  /** Segments that an earlier leader committed, possibly without publishing them. */
-  private final ArrayDeque<SegmentId> inheritedSegments = new ArrayDeque<>();
+  /** The live segments among these changes that this leader has not given a deadline yet. */
+  private final ArrayDeque<SegmentId> unscheduledSegments = new ArrayDeque<>();
+
+  /** The deadlines of the other ones. */
+  private final Map<SegmentId, Long> proposedDeadlinesMs = new HashMap<>();
+
+  /** Those that an earlier leader committed, and possibly published. */
+  private final Set<SegmentId> inheritedSegments = new HashSet<>();
 
   private final Consumer<SegmentId> segmentListener;
   private long timelineMs;
@@ -51,6 +66,7 @@ public final class PublicationService {
       Replica replica,
       MatchTimeService time,
       EntryWriter entries,
+      DeadlineReplicator deadlines,
       FeedService feed,
       Consumer<SegmentId> segmentListener) {
     host = replica.host();
@@ -58,91 +74,148 @@ public final class PublicationService {
     state = replica.state();
     this.time = time;
     this.entries = entries;
+    this.deadlines = deadlines;
     this.feed = feed;
     this.segmentListener = segmentListener;
   }
 
   public void onLeadershipChanged() {
     changes.clear();
+    unscheduledSegments.clear();
+    proposedDeadlinesMs.clear();
     inheritedSegments.clear();
     if (log.isLeader()) {
       inheritedSegments.addAll(state.getUnrecordedSegments());
+      state.getUnrecordedSegments().forEach(this::addSegment);
     }
+    updateWithheldIndex();
     feed.resetPosition();
   }
 
   public void onChangeApplied(int logIndex, Change change) {
-    if (change.record() != null) {
-      host.onPublished(change.record());
+    SignedRecord record = change.record();
+    SavedSegment segment = change.segment();
+    boolean isLiveSegment = segment != null && segment.live();
+    if (record != null) {
+      host.onPublished(record);
     }
-    if (change.access() != null) {
-      // The next push, at the latest that of a timeline, carries it.
+    // The next push, at the latest that of a timeline, carries a change of access.
+    if (record != null || isLiveSegment || change.access() != null) {
       feed.onEntryApplied(logIndex);
     }
-    if (change.record() != null || (change.segment() != null && change.segment().live())) {
-      feed.onEntryApplied(logIndex);
-      if (log.isLeader()) {
-        changes.add(change);
-      }
+    if (!log.isLeader()) {
+      return;
     }
+    if (segment != null && isLiveSegment) {
+      addSegment(segment.getId());
+    } else if (record != null) {
+      changes.add(new PendingChange(logIndex, record, null));
+    }
+    updateWithheldIndex();
+  }
+
+  private void addSegment(SegmentId segment) {
+    changes.add(new PendingChange(state.getLogIndex(segment), null, segment));
+    unscheduledSegments.add(segment);
+  }
+
+  private void updateWithheldIndex() {
+    feed.setWithheldIndex(changes.isEmpty() ? Integer.MAX_VALUE : changes.element().logIndex);
   }
 
   public void publishChanges() {
     if (!time.isServing()) {
       return;
     }
-    // Edges that lack an inherited segment get it in the replay that their position triggers.
-    List<SegmentDeadline> deadlines = new ArrayList<>();
-    while (!inheritedSegments.isEmpty()) {
-      SegmentId segment = inheritedSegments.remove();
-      long knownMs = Math.max(state.getDeadlineMs(segment), feed.findPushedDeadlineMs(segment));
-      publishSegment(segment, knownMs != 0 ? knownMs : chooseDeadlineMs(segment), deadlines);
-    }
+    proposeDeadlines();
     List<SignedRecord> records = new ArrayList<>();
-    while (!changes.isEmpty()) {
-      Change change = changes.remove();
-      if (change.segment() == null) {
-        records.add(Objects.requireNonNull(change.record()));
+    while (!changes.isEmpty() && isPublishable(changes.element())) {
+      PendingChange change = changes.remove();
+      if (change.segment == null) {
+        records.add(Objects.requireNonNull(change.record));
       } else {
-        SegmentId segment = change.segment().getId();
-        records.addAll(publishSegment(segment, chooseDeadlineMs(segment), deadlines));
-        segmentListener.accept(segment);
+        records.addAll(publishSegment(change.segment));
       }
     }
+    updateWithheldIndex();
     if (time.getConfirmedTimeMs() > timelineMs) {
       timelineMs = time.getConfirmedTimeMs();
       records.add(state.getSigner().signRecord(createTimeline(), timelineMs));
     }
-    for (SegmentDeadline deadline : deadlines) {
-      entries.addDeadline(deadline);
-      log.broadcastControlMessage(
-          out -> SegmentDeadline.writeDeadline(PeerMessageKind.DEADLINE.writeTo(out), deadline));
-    }
-    entries.proposeDueEntries();
     if (!records.isEmpty()) {
       feed.pushRecords(records);
     }
   }
 
-  private List<SignedRecord> publishSegment(
-      SegmentId segment, long deadlineMs, List<SegmentDeadline> deadlines) {
-    SegmentDeadline deadline = new SegmentDeadline(segment, deadlineMs);
-    state.raiseUnrecordedDeadline(deadline);
-    deadlines.add(deadline);
+  private boolean isPublishable(PendingChange change) {
+    return change.segment == null || state.hasKnownDeadline(change.segment);
+  }
+
+  private void proposeDeadlines() {
+    List<SegmentDeadline> proposals = new ArrayList<>();
+    while (!unscheduledSegments.isEmpty()) {
+      SegmentId segment = unscheduledSegments.remove();
+      long deadlineMs = chooseDeadlineMs(segment);
+      proposedDeadlinesMs.put(segment, deadlineMs);
+      proposals.add(new SegmentDeadline(segment, deadlineMs));
+      if (!inheritedSegments.contains(segment)) {
+        segmentListener.accept(segment);
+      }
+    }
+    if (!proposals.isEmpty()) {
+      deadlines.proposeDeadlines(proposals);
+    }
+  }
+
+  private List<SignedRecord> publishSegment(SegmentId segment) {
+    proposedDeadlinesMs.remove(segment);
+    inheritedSegments.remove(segment);
+    // The next leader publishes each segment whose deadline the log lacks.
+    entries.addDeadline(new SegmentDeadline(segment, state.getDeadlineMs(segment)));
     List<SignedRecord> manifests = state.signManifests(segment);
     manifests.forEach(host::onPublished);
     return manifests;
   }
 
-  /** The deadlines of a stream increase strictly, also after a change of the playout delay. */
+  /**
+   * The playout delay counts from the expected publication. The deadlines of a stream increase
+   * strictly, also after a change of that delay. This never moves a signed one, because segments
+   * are published in order.
+   */
   private long chooseDeadlineMs(SegmentId segment) {
     SegmentIndex index = state.getIndex(segment.streamId());
     int previousIndex = index.countBelow(segment.number()) - 1;
     long previousMs =
-        previousIndex < 0
-            ? 0
-            : state.getDeadlineMs(segment.withNumber(index.getNumber(previousIndex)));
-    return Math.max(previousMs + 1, time.getNowMs() + state.getDirectory().playoutDelayMs());
+        previousIndex < 0 ? 0 : getDeadlineMs(segment.withNumber(index.getNumber(previousIndex)));
+    long earlierMs =
+        inheritedSegments.contains(segment) ? deadlines.findEarlierDeadlineMs(segment) : 0;
+    int delayMs = state.getDirectory().playoutDelayMs();
+    long publicationMs = time.getNowMs() + Math.min(delayMs, deadlines.estimateDurationMs());
+    return Math.max(previousMs + 1, earlierMs != 0 ? earlierMs : publicationMs + delayMs);
+  }
+
+  private long getDeadlineMs(SegmentId segment) {
+    return proposedDeadlinesMs.getOrDefault(segment, state.getDeadlineMs(segment));
+  }
+
+  /**
+   * Returns the segment that the timeline lists as the latest. Phones request the manifest of a
+   * listed one, so a pending segment is left out while its deadline allows that; see {@link
+   * Timeline#getEarliestDeadlineMs}.
+   */
+  private @Nullable SavedSegment findListedSegment(int streamId) {
+    SegmentIndex index = state.getIndex(streamId);
+    long promisedMs = timelineMs + state.getDirectory().playoutDelayMs();
+    for (int position = index.getCount() - 1; position >= 0; position--) {
+      SegmentId segment = new SegmentId(streamId, index.getNumber(position));
+      if (inheritedSegments.contains(segment)
+          || proposedDeadlinesMs.getOrDefault(segment, 0L) < promisedMs) {
+        return position == index.getCount() - 1
+            ? index.getLatest()
+            : state.readDescription(segment);
+      }
+    }
+    return null;
   }
 
   /** See {@link Timeline.Stream#backlogNumber}. */
@@ -150,9 +223,9 @@ public final class PublicationService {
     SegmentSlot slot = latest.slot();
     int delayMs = state.getDirectory().playoutDelayMs();
     int backlogNumber = Timeline.Stream.NO_BACKLOG;
-    for (int position = index.getCount() - 1; position >= 0; position--) {
+    for (int position = index.countBelow(slot.number()); position >= 0; position--) {
       int number = index.getNumber(position);
-      long deadlineMs = state.getDeadlineMs(latest.getId().withNumber(number));
+      long deadlineMs = getDeadlineMs(latest.getId().withNumber(number));
       if (deadlineMs <= timelineMs) {
         break;
       }
@@ -166,7 +239,7 @@ public final class PublicationService {
     List<Timeline.Stream> streams = new ArrayList<>();
     for (Directory.Entry entry : state.getDirectory().streams()) {
       SegmentIndex index = state.getIndex(entry.streamId());
-      SavedSegment latest = index.getLatest();
+      SavedSegment latest = findListedSegment(entry.streamId());
       if (latest != null) {
         SegmentSlot slot = latest.slot();
         streams.add(
@@ -177,7 +250,9 @@ public final class PublicationService {
                 slot.epochMs(),
                 slot.segmentMs(),
                 findBacklogNumber(index, latest),
-                index.listGaps()));
+                index.listGaps().stream()
+                    .filter(gap -> gap.nextNumber() <= slot.number())
+                    .toList()));
       }
     }
     return new Timeline(

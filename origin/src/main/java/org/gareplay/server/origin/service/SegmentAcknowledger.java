@@ -6,7 +6,6 @@ import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.replica.ClientTransport;
 import org.gareplay.server.origin.replica.ClientTransport.Client;
 import org.gareplay.server.origin.replica.CommitReceipts;
-import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.service.PublisherSession.CompleteSegment;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SegmentIndex;
@@ -15,14 +14,11 @@ import org.gareplay.server.origin.state.SegmentIndex;
 final class SegmentAcknowledger {
   private final MatchState state;
   private final ClientTransport clients;
-  private final EntryWriter entries;
   private final CommitReceipts receipts;
 
-  SegmentAcknowledger(
-      MatchState state, ClientTransport clients, EntryWriter entries, CommitReceipts receipts) {
+  SegmentAcknowledger(MatchState state, ClientTransport clients, CommitReceipts receipts) {
     this.state = state;
     this.clients = clients;
-    this.entries = entries;
     this.receipts = receipts;
   }
 
@@ -65,7 +61,7 @@ final class SegmentAcknowledger {
 
   /** Returns false, and sends nothing, while another leader could still change the deadline. */
   private boolean acknowledgeSegment(Client client, long token, SegmentId segment) {
-    if (!entries.isDeadlineFinal(segment)) {
+    if (!state.hasKnownDeadline(segment)) {
       return false;
     }
     clients.sendMessage(

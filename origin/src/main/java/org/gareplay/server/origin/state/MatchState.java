@@ -62,7 +62,7 @@ public final class MatchState {
   /** In log order, the saved live segments whose deadlines are not in the log yet. */
   private final Set<SegmentId> unrecordedSegments = new LinkedHashSet<>();
 
-  /** Deadlines that a leader has signed, until the log holds them. */
+  /** Deadlines that are durable on a majority, until the log holds them. */
   private final Map<SegmentId, Long> unrecordedDeadlinesMs = new LinkedHashMap<>();
 
   private final Map<Manifest, SignedRecord> signedManifests = new LinkedHashMap<>();
@@ -178,14 +178,11 @@ public final class MatchState {
     }
   }
 
-  /**
-   * Remembers a signed deadline, possibly before this replica has applied its segment. Of two, the
-   * later one is the later leader's.
-   */
-  public void raiseUnrecordedDeadline(SegmentDeadline deadline) {
+  /** Remembers a final deadline, possibly before this replica has applied its segment. */
+  public void addFinalDeadline(SegmentDeadline deadline) {
     SegmentId segment = deadline.segment();
     if (unrecordedSegments.contains(segment) || !isSaved(segment)) {
-      unrecordedDeadlinesMs.merge(segment, deadline.deadlineMs(), Math::max);
+      unrecordedDeadlinesMs.put(segment, deadline.deadlineMs());
     }
   }
 
@@ -470,7 +467,7 @@ public final class MatchState {
     return index == null ? new SegmentIndex() : index;
   }
 
-  SavedSegment readDescription(SegmentId segment) {
+  public SavedSegment readDescription(SegmentId segment) {
     return Objects.requireNonNull(readEntry(getLogIndex(segment)).change().segment());
   }
 
@@ -482,7 +479,7 @@ public final class MatchState {
     return MatchEntry.parseEntry(log.readPayload(logIndex), signer);
   }
 
-  private int getLogIndex(SegmentId segment) {
+  public int getLogIndex(SegmentId segment) {
     SegmentIndex index = getIndex(segment.streamId());
     return index.getLogIndex(index.findNumber(segment.number()));
   }
