@@ -15,11 +15,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.FfmpegMissingException;
 import org.gareplay.server.ingest.InvalidVideoException;
+import org.gareplay.server.origin.entry.Account;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -32,18 +35,17 @@ import org.gareplay.server.transport.Role;
 /**
  * Registers routes below {@code /api/v1/} with authentication, error mapping and timing. A handler
  * runs only after the replica has proved that it is current, so its reads are linearizable.
+ * Operators need the role that {@link RouteRoles} gives, and their commands are audited.
  */
 public final class ApiRouter {
   static final String STALE_HEADER = "X-Stale";
 
   private static final String PREFIX = "/api/v1/";
-  private static final String PHONE_ID_ATTRIBUTE = "phoneId";
+  private static final String CALLER_ATTRIBUTE = "caller";
+  private static final String ROUTE_ATTRIBUTE = "route";
+  private static final String ARRIVAL_ATTRIBUTE = "arrivedAtNs";
   private static final String INVALID_TOKEN_MESSAGE = "the bearer token is missing or invalid";
   private static final String ROUTER_ATTRIBUTE = "router";
-  private static final String PEER_ROUTE_ATTRIBUTE = "peerRoute";
-
-  /** The caller of all requests whose tickets this replica does not know to be valid yet. */
-  private static final int UNVERIFIED_CALLER = Integer.MIN_VALUE;
 
   private final HttpService http;
   private final String adminToken;
@@ -53,6 +55,7 @@ public final class ApiRouter {
   private final OriginReplica replica;
   private final List<String> routes = new ArrayList<>();
   private final Set<String> peerRoutes = new HashSet<>();
+  private final CountDownLatch shutdown = new CountDownLatch(1);
 
   // Together fewer than the 250 server threads, so no pool starves another or the health checks.
   private final RequestPool fanRequests = new RequestPool("requests", 140, 12);
@@ -107,19 +110,17 @@ public final class ApiRouter {
               if (!hasStaffToken(context, monitorToken) && !hasStaffToken(context, adminToken)) {
                 handleRequest(
                     context,
+                    "GET " + path,
                     fanRequests,
                     this::awaitCurrent,
-                    fanContext -> {
-                      throw new ForbiddenResponse(
-                          "this request needs the admin token or the monitor token");
-                    });
+                    restrictToOperator(handler));
                 return;
               }
               handler.handle(context);
             });
   }
 
-  /** Adds a route such as {@code "GET status"} that needs the admin token. */
+  /** Adds a route such as {@code "GET status"} that only operators may call. */
   public void addOperatorRoute(String route, Handler handler) {
     addFanRoute(route, restrictToOperator(handler));
   }
@@ -189,7 +190,7 @@ public final class ApiRouter {
     peerRoutes.add(route);
   }
 
-  /** Adds a route that accepts a ticket token or the admin token. */
+  /** Adds a route that accepts a ticket's or an operator's token. */
   public void addFanRoute(String route, Handler handler) {
     addRoute(route, fanRequests, this::awaitCurrent, handler);
   }
@@ -220,9 +221,8 @@ public final class ApiRouter {
             PREFIX + route.substring(separatorIndex + 1),
             context -> {
               Timer.Sample sample = Timer.start();
-              context.attribute(PEER_ROUTE_ATTRIBUTE, peerRoutes.contains(route));
               try {
-                handleRequest(context, fanPool, barrier, handler);
+                handleRequest(context, route, fanPool, barrier, handler);
               } finally {
                 sample.stop(timer);
               }
@@ -231,21 +231,30 @@ public final class ApiRouter {
 
   /** All that can block runs in a slot: the barrier, the handler and the write of the response. */
   private void handleRequest(
-      Context context, RequestPool fanPool, Consumer<Context> barrier, Handler handler)
+      Context context,
+      String route,
+      RequestPool fanPool,
+      Consumer<Context> barrier,
+      Handler handler)
       throws Exception {
-    int callerId = identifyCaller(context);
+    context.attribute(ARRIVAL_ATTRIBUTE, System.nanoTime());
+    context.attribute(ROUTE_ATTRIBUTE, route);
+    int callerId = identifyCaller(context).phoneId();
     RequestPool pool = callerId == Clip.OPERATOR ? operatorRequests : fanPool;
     pool.acquireSlot(context, callerId);
     try {
       barrier.accept(context);
-      context.attribute(PHONE_ID_ATTRIBUTE, authenticateCaller(context));
+      Caller caller = authoriseCaller(context);
+      context.attribute(CALLER_ATTRIBUTE, caller);
       context.attribute(ROUTER_ATTRIBUTE, this);
+      replica.setCurrentActor(caller.actor());
       handler.handle(context);
       InputStream result = context.resultInputStream();
       if (result != null) {
         result.transferTo(context.outputStream());
       }
     } finally {
+      replica.setCurrentActor(null);
       pool.releaseSlot(callerId);
     }
   }
@@ -262,9 +271,28 @@ public final class ApiRouter {
 
   /** Repeats the barrier and the authentication, for a request that has run for a long time. */
   static void recheckCaller(Context context) {
-    ApiRouter router = Objects.requireNonNull(context.attribute(ROUTER_ATTRIBUTE));
+    ApiRouter router = getRouter(context);
     router.replica.awaitCurrent();
-    context.attribute(PHONE_ID_ATTRIBUTE, router.authenticateCaller(context));
+    context.attribute(CALLER_ATTRIBUTE, router.authoriseCaller(context));
+  }
+
+  private static ApiRouter getRouter(Context context) {
+    return Objects.requireNonNull(context.attribute(ROUTER_ATTRIBUTE));
+  }
+
+  private static String getRoute(Context context) {
+    return Objects.requireNonNull(context.attribute(ROUTE_ATTRIBUTE));
+  }
+
+  /** Returns the time since the request arrived, which includes its wait for the barrier. */
+  static long getRequestAgeMs(Context context) {
+    long arrivedAtNs = Objects.requireNonNull(context.<Long>attribute(ARRIVAL_ATTRIBUTE));
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedAtNs);
+  }
+
+  /** Waits for {@code timeoutMs}, and returns true earlier if the server begins to stop. */
+  static boolean awaitShutdown(Context context, long timeoutMs) throws InterruptedException {
+    return getRouter(context).shutdown.await(timeoutMs, TimeUnit.MILLISECONDS);
   }
 
   private static String readToken(Context context) {
@@ -279,15 +307,23 @@ public final class ApiRouter {
   }
 
   private boolean isPeerRequest(Context context) {
-    return Boolean.TRUE.equals(context.attribute(PEER_ROUTE_ATTRIBUTE))
+    return peerRoutes.contains(getRoute(context))
         && Directory.FAN_CAMERA_NAME.matcher(context.pathParam("name")).matches()
         && hasStaffToken(context, replicaToken);
   }
 
-  /** Refuses only what no later state accepts: a malformed token or a revoked ticket. */
-  private int identifyCaller(Context context) {
-    if (hasStaffToken(context, adminToken) || isPeerRequest(context)) {
-      return Clip.OPERATOR;
+  /** Refuses only what no later state accepts: a malformed, revoked or removed token. */
+  private Caller identifyCaller(Context context) {
+    if (hasStaffToken(context, adminToken)) {
+      return Caller.ADMIN_TOKEN;
+    } else if (isPeerRequest(context)) {
+      return Caller.REPLICA;
+    } else if (!http.isOnPublicPort(context) && Account.isToken(readToken(context))) {
+      Account account = replica.findAccount(Account.hashToken(readToken(context)));
+      if (account != null && account.removed()) {
+        throw createTokenError(context, "the operator has been removed");
+      }
+      return account == null ? Caller.UNVERIFIED : Caller.forAccount(account);
     }
     Ticket ticket;
     try {
@@ -296,22 +332,29 @@ public final class ApiRouter {
       throw createTokenError(context, INVALID_TOKEN_MESSAGE);
     }
     return switch (replica.getTickets().checkTicket(ticketSecret, ticket)) {
-      case VALID -> ticket.phoneId();
-      case INVALID -> UNVERIFIED_CALLER;
+      case VALID -> Caller.forTicket(ticket.phoneId());
+      case INVALID -> Caller.UNVERIFIED;
       case REVOKED -> throw createTokenError(context, "the ticket has been revoked");
     };
   }
 
-  /** Requires a current replica, unless the caller is the operator. */
-  private int authenticateCaller(Context context) {
-    int callerId = identifyCaller(context);
-    if (callerId != Clip.OPERATOR && replica.getTickets().getMatchId() == 0) {
+  /** Requires a current replica, unless the caller has a token of the key directory. */
+  private Caller authoriseCaller(Context context) {
+    Caller caller = identifyCaller(context);
+    Account.Role role = caller.role();
+    if (role == null && replica.getTickets().getMatchId() == 0) {
       throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has not begun yet");
     }
-    if (callerId == UNVERIFIED_CALLER) {
+    if (caller.equals(Caller.UNVERIFIED)) {
       throw createTokenError(context, INVALID_TOKEN_MESSAGE);
     }
-    return callerId;
+    Account.Role requiredRole = RouteRoles.getRequiredRole(getRoute(context));
+    if (role != null && !role.includes(requiredRole)) {
+      throw new ForbiddenResponse(
+          "this request needs the role %s, but operator \"%s\" has the role %s"
+              .formatted(requiredRole.getLabel(), caller.getName(), role.getLabel()));
+    }
+    return caller;
   }
 
   private static UnauthorizedResponse createTokenError(Context context, String message) {
@@ -321,7 +364,16 @@ public final class ApiRouter {
 
   /** Returns the caller's phone id, or {@link Clip#OPERATOR}. */
   public static int getPhoneId(Context context) {
-    return Objects.requireNonNull(context.<Integer>attribute(PHONE_ID_ATTRIBUTE));
+    return getCaller(context).phoneId();
+  }
+
+  static Caller getCaller(Context context) {
+    return Objects.requireNonNull(context.attribute(CALLER_ATTRIBUTE));
+  }
+
+  /** Returns whether the audit log records this request's commands. */
+  public static boolean isAudited(Context context) {
+    return getCaller(context).actor() != null;
   }
 
   public static boolean isOperator(Context context) {
@@ -330,7 +382,7 @@ public final class ApiRouter {
 
   public static void requireOperator(Context context, String action) {
     if (!isOperator(context)) {
-      throw new ForbiddenResponse(action + " needs the admin token");
+      throw new ForbiddenResponse(action + " needs the admin token or an operator's token");
     }
   }
 
@@ -342,6 +394,7 @@ public final class ApiRouter {
   public void drainRequests(Duration timeout) {
     List<RequestPool> pools = List.of(operatorRequests, fanRequests, fanTransfers);
     pools.forEach(RequestPool::close);
+    shutdown.countDown();
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     try {
       for (RequestPool pool : pools) {

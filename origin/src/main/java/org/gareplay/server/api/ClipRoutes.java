@@ -6,6 +6,7 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.MomentCut;
 import org.gareplay.server.origin.state.Catalogue;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.runtime.OriginReplica;
@@ -50,7 +52,14 @@ public final class ClipRoutes {
       int outMs,
       boolean approved,
       boolean hidden,
-      @Nullable String endReason) {}
+      @Nullable String endReason,
+      @Nullable MomentView moment) {}
+
+  record MomentView(
+      String at, int instantMs, List<AngleView> angles, List<String> omittedStreams) {}
+
+  record AngleView(
+      int angle, String stream, int startMs, int durationMs, int inMs, int outMs, boolean hidden) {}
 
   record ClipList(
       List<ClipView> clips,
@@ -212,11 +221,26 @@ public final class ClipRoutes {
   }
 
   /**
-   * A fan sees the own submissions, and published clips unless they are hidden. Others give 404.
+   * A fan sees the own submissions, and published clips unless they are hidden. Others give 404. A
+   * moment gets the content of the query's {@code angle}, by default of the first visible one.
    */
   public static Clip getVisibleClip(OriginReplica replica, Context context, String name) {
     int phoneId = ApiRouter.getPhoneId(context);
-    return replica.queryMatch(match -> getVisibleClip(match, phoneId, name));
+    int angle = Requests.readQueryInteger(context, "angle", 0, Directory.MAX_STREAM_COUNT - 1, -1);
+    return replica.queryMatch(
+        match -> selectAngle(match, getVisibleClip(match, phoneId, name), angle, phoneId));
+  }
+
+  private static Clip selectAngle(MatchState match, Clip clip, int index, int phoneId) {
+    List<Clip> angles = clip.listAngles();
+    if (index < 0) {
+      return angles.stream().filter(angle -> !isAngleHidden(match, angle)).findFirst().orElse(clip);
+    }
+    if (index >= angles.size()
+        || (phoneId != Clip.OPERATOR && isAngleHidden(match, angles.get(index)))) {
+      throw new NotFoundResponse("clip \"" + clip.name() + "\" has no angle " + index);
+    }
+    return angles.get(index);
   }
 
   private static Clip getVisibleClip(MatchState match, int phoneId, String name) {
@@ -268,14 +292,45 @@ public final class ClipRoutes {
         content.outMs(),
         match.getCatalogue().wasApproved(clip.name()),
         isHidden(match, clip),
-        clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null);
+        clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null,
+        describeMoment(match, clip));
+  }
+
+  private static @Nullable MomentView describeMoment(MatchState match, Clip clip) {
+    MomentCut moment = clip.moment();
+    if (moment == null) {
+      return null;
+    }
+    List<AngleView> angles = new ArrayList<>();
+    for (Clip angle : clip.listAngles()) {
+      int index = angles.size();
+      Clip.Content content = angle.content();
+      angles.add(
+          new AngleView(
+              index,
+              moment.streams().get(index),
+              moment.video().angles().get(index).startMs(),
+              content.getPlayedMs(),
+              content.inMs(),
+              content.outMs(),
+              isAngleHidden(match, angle)));
+    }
+    return new MomentView(
+        Timestamps.formatTime(moment.atMs()),
+        moment.video().instantMs(),
+        angles,
+        moment.omittedStreams());
+  }
+
+  private static boolean isHidden(MatchState match, Clip clip) {
+    return clip.listAngles().stream().allMatch(angle -> isAngleHidden(match, angle));
   }
 
   /**
    * Phones neither list nor play the video of a stopped stream. A withdrawn camera's replays are
    * hidden until they are withdrawn too.
    */
-  private static boolean isHidden(MatchState match, Clip clip) {
+  private static boolean isAngleHidden(MatchState match, Clip clip) {
     int streamId = clip.content().streamId();
     return match.getDirectory().isStopped(streamId)
         || (clip.isOpen() && match.getCatalogue().isWithdrawnFeed(streamId));

@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -69,8 +70,13 @@ public final class OriginApiClient {
 
   /** Selects a replica. An unhealthy one is the last resort: its errors explain the problem. */
   public OriginApiClient(VenueFile venue, KeyDirectory keys) throws IOException {
+    this(venue, keys, keys.readToken(Role.ADMIN));
+  }
+
+  /** Uses an operator's {@code token} instead of {@code admin.token}. */
+  public OriginApiClient(VenueFile venue, KeyDirectory keys, String token) throws IOException {
     this.keys = keys;
-    token = keys.readToken(Role.ADMIN);
+    this.token = token;
     replicas = orderReplicas(venue);
   }
 
@@ -130,11 +136,17 @@ public final class OriginApiClient {
   /** Sends {@code body} as JSON to {@code path} below {@code /api/v1/}. */
   public JsonNode sendRequest(String method, String path, @Nullable Object body)
       throws IOException {
+    return sendRequest(method, path, body, Duration.ofMillis(REQUEST_TIMEOUT_MS));
+  }
+
+  /** Like {@link #sendRequest(String, String, Object)}, for a request that the origin may delay. */
+  public JsonNode sendRequest(String method, String path, @Nullable Object body, Duration timeout)
+      throws IOException {
     byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
     return readJson(
         callReplicas(
             path,
-            REQUEST_TIMEOUT_MS,
+            (int) timeout.toMillis(),
             connection -> {
               if (!method.equals("GET")) {
                 writeBody(connection, method, new ByteArrayInputStream(bytes), bytes.length);

@@ -61,7 +61,7 @@ public final class FeedRoutes implements AutoCloseable {
     router.addFanRoute("POST feeds", this::startFeed);
     router.addFanRoute("POST feeds/{name}/resume", this::resumeFeed);
     router.addTransferRoute("POST feeds/{name}/data", this::receivePiece);
-    router.addFanRoute("DELETE feeds/{name}", routeToHost(this::endFeed));
+    router.addFanRoute("DELETE feeds/{name}", this::receiveEndRequest);
     router.allowReplicaToken("POST feeds/{name}/data");
     router.allowReplicaToken("DELETE feeds/{name}");
   }
@@ -128,6 +128,14 @@ public final class FeedRoutes implements AutoCloseable {
     if (reason != null) {
       throw new GoneResponse(reason);
     }
+  }
+
+  /** The feed's host ends it on another thread or replica, so the audit log gets the request. */
+  private void receiveEndRequest(Context context) throws Exception {
+    if (ApiRouter.isAudited(context)) {
+      replica.executeCommand(new Command.RequestFeedEnd(context.pathParam("name")));
+    }
+    routeToHost(this::endFeed).handle(context);
   }
 
   /** Succeeds only once the feed has ended with all of its video saved. */

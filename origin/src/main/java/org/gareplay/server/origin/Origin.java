@@ -9,6 +9,7 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.entry.AccessBackup;
+import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.CarriedAccess;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -32,6 +33,7 @@ import org.gareplay.server.origin.service.CommandService;
 import org.gareplay.server.origin.service.FeedService;
 import org.gareplay.server.origin.service.IngestService;
 import org.gareplay.server.origin.service.PublicationService;
+import org.gareplay.server.origin.state.AccountState;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SectorPeaks;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -225,7 +227,13 @@ public final class Origin {
 
   /** Executes {@code command} through the leader. {@code callback} must not call this object. */
   public void submitCommand(long nowUs, Command command, Consumer<CommandResult> callback) {
-    handleEvent(nowUs, () -> commands.submitCommand(command, callback));
+    submitCommand(nowUs, command, null, callback);
+  }
+
+  /** Executes an operator's command, if {@code actor} is not null, and records it as theirs. */
+  public void submitCommand(
+      long nowUs, Command command, @Nullable Actor actor, Consumer<CommandResult> callback) {
+    handleEvent(nowUs, () -> commands.submitCommand(command, actor, callback));
   }
 
   public void uploadClip(long nowUs, Upload upload, Consumer<CommandResult> callback) {
@@ -238,6 +246,12 @@ public final class Origin {
 
   public long getMatchTimeMs() {
     return time.getNowMs();
+  }
+
+  /** Returns the wall-clock time of the median replica at {@code nowUs}. */
+  public long getWallTimeMs(long nowUs) {
+    context.setNowUs(nowUs);
+    return time.getWallClockMs() - time.getWallClockSkewMs();
   }
 
   /** Returns whether {@code stream} is stopped, or was within the latest {@code durationMs}. */
@@ -298,6 +312,11 @@ public final class Origin {
   /** Returns the tickets as far as this replica has applied the log. Any thread may call this. */
   public TicketRegistry getTickets() {
     return state.getAccess().getTickets();
+  }
+
+  /** Returns the accounts as far as this replica has applied the log. Any thread may call this. */
+  public AccountState getAccounts() {
+    return state.getAccess().getAccounts();
   }
 
   public OriginStatus getStatus() {

@@ -13,6 +13,8 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.api.ApiRouter;
 import org.gareplay.server.api.ClipRoutes;
+import org.gareplay.server.api.MomentRoutes;
+import org.gareplay.server.api.OperatorRoutes;
 import org.gareplay.server.api.SegmentReader;
 import org.gareplay.server.api.StreamRoutes;
 import org.gareplay.server.api.TicketRoutes;
@@ -53,6 +55,8 @@ public final class OriginServer implements AutoCloseable {
     feeds.addRoutes(router);
     new StreamRoutes(replica, downloads).addRoutes(router);
     new ClipRoutes(replica).addRoutes(router);
+    new MomentRoutes(replica).addRoutes(router);
+    new OperatorRoutes(replica).addRoutes(router);
     new PreviewRoutes(replica, feeds, downloads, temporaryDirectory).addRoutes(router);
     new UploadRoutes(replica, temporaryDirectory).addRoutes(router);
     new TicketRoutes(replica).addRoutes(router);

@@ -17,11 +17,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.record.GenerationCutter;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.origin.entry.Account;
+import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -58,6 +61,10 @@ public final class OriginReplica implements AutoCloseable {
 
   /** Votes and heartbeats have connections of their own, so that queued video cannot delay them. */
   private final Map<Integer, MessageClient> controlLinks = new ConcurrentHashMap<>();
+
+  /** The operator whose request the current thread serves. */
+  @SuppressWarnings("ThreadLocalUsage") // Tests and the demo run several replicas in one process.
+  private final ThreadLocal<@Nullable Actor> currentActor = new ThreadLocal<>();
 
   private volatile @Nullable MessageServer server;
 
@@ -143,13 +150,25 @@ public final class OriginReplica implements AutoCloseable {
     return origin.getTickets();
   }
 
+  /** Does not block. */
+  public @Nullable Account findAccount(Sha256 tokenHash) {
+    return origin.getAccounts().findAccount(tokenHash);
+  }
+
+  /** Attributes the current thread's next commands to {@code actor}, or to nobody if it is null. */
+  public void setCurrentActor(@Nullable Actor actor) {
+    currentActor.set(actor);
+  }
+
   public OriginOptions getOptions() {
     return options;
   }
 
   /** The future completes on the event loop, so dependent actions must not block. */
   public CompletableFuture<CommandResult> submitCommand(Command command) {
-    return callOrigin((nowUs, result) -> origin.submitCommand(nowUs, command, result::complete));
+    Actor actor = currentActor.get();
+    return callOrigin(
+        (nowUs, result) -> origin.submitCommand(nowUs, command, actor, result::complete));
   }
 
   public CompletableFuture<CommandResult> uploadClip(Upload upload) {
@@ -160,6 +179,12 @@ public final class OriginReplica implements AutoCloseable {
   public long getMatchTimeMs() {
     return NodeRunner.<Long>awaitResult(
         callOrigin((nowUs, result) -> result.complete(origin.getMatchTimeMs())));
+  }
+
+  /** Blocks; see {@link Origin#getWallTimeMs}. */
+  public long getWallTimeMs() {
+    return NodeRunner.<Long>awaitResult(
+        callOrigin((nowUs, result) -> result.complete(origin.getWallTimeMs(nowUs))));
   }
 
   /** Blocks; see {@link Origin#wasStoppedWithin}. */

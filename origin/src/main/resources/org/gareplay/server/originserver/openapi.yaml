@@ -9,6 +9,7 @@ security: [adminToken: []]
 paths:
   /api/v1/status:
     get:
+      x-role: viewer
       operationId: getStatus
       summary: Describe this replica.
       security: [adminToken: [], monitorToken: []]
@@ -19,6 +20,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/streams:
     get:
+      x-role: viewer
       operationId: listStreams
       summary: List the live streams, most important first.
       security: [adminToken: [], ticketToken: []]
@@ -27,6 +29,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/streams/order:
     put:
+      x-role: editor
       operationId: rankStreams
       summary: Move the named streams to the top, in this order.
       requestBody:
@@ -53,6 +56,7 @@ paths:
   /api/v1/streams/{name}/title:
     parameters: [$ref: "#/components/parameters/Name"]
     put:
+      x-role: editor
       operationId: renameStream
       summary: Set the title that fans see, at most 48 bytes. An empty one restores the name.
       requestBody: {$ref: "#/components/requestBodies/Title"}
@@ -62,6 +66,7 @@ paths:
   /api/v1/streams/{name}/preview:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
+      x-role: viewer
       operationId: previewInterval
       summary: Download the video that a cut with these points would have.
       parameters:
@@ -74,6 +79,7 @@ paths:
   /api/v1/streams/{name}/stop:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-role: editor
       operationId: stopStream
       summary: Stop a stream on all phones, and discard its video until it is resumed.
       responses:
@@ -82,6 +88,7 @@ paths:
   /api/v1/streams/{name}/resume:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-role: editor
       operationId: resumeStream
       summary: Resume a stopped stream.
       responses:
@@ -90,6 +97,7 @@ paths:
   /api/v1/streams/{name}/segments:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
+      x-role: viewer
       operationId: listSegments
       summary: List saved segments in ascending order.
       parameters:
@@ -114,6 +122,7 @@ paths:
       - $ref: "#/components/parameters/Name"
       - {name: number, in: path, required: true, schema: {type: integer, minimum: 0}}
     get:
+      x-role: viewer
       operationId: getSegment
       summary: Download a saved segment, byte for byte as the camera produced it.
       parameters:
@@ -124,6 +133,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/clips:
     get:
+      x-role: viewer
       operationId: listClips
       summary: List clips, newest first. Fans may list only published ones.
       security: [adminToken: [], ticketToken: []]
@@ -151,6 +161,7 @@ paths:
                   pending_count: {type: integer, description: All waiting items. Only for the operator.}
         default: {$ref: "#/components/responses/Error"}
     post:
+      x-role: editor
       operationId: cutClip
       summary: Publish up to 64 s of a live stream as a replay.
       description: >-
@@ -182,6 +193,7 @@ paths:
   /api/v1/clips/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
+      x-role: viewer
       operationId: getClip
       summary: Describe a clip. A fan sees published clips that are not hidden, and the fan's own submissions.
       security: [adminToken: [], ticketToken: []]
@@ -191,7 +203,9 @@ paths:
   /api/v1/clips/{name}/thumbnail:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
+      x-role: viewer
       operationId: getThumbnail
+      parameters: [$ref: "#/components/parameters/Angle"]
       summary: Get the frame at the in point, at most 480 pixels wide and high.
       security: [adminToken: [], ticketToken: []]
       responses:
@@ -202,9 +216,11 @@ paths:
   /api/v1/clips/{name}/preview:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
+      x-role: viewer
       operationId: getPreview
       summary: Download a whole clip, or the latest 6 s of a fan's live feed.
       parameters:
+        - $ref: "#/components/parameters/Angle"
         - {name: trim_end, in: query, description: Omit a clip's frames after its out point., schema: {type: boolean, default: false}}
         - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
@@ -213,6 +229,7 @@ paths:
   /api/v1/clips/{name}/title:
     parameters: [$ref: "#/components/parameters/Name"]
     put:
+      x-role: editor
       operationId: renameClip
       summary: Set the title that fans see.
       requestBody: {$ref: "#/components/requestBodies/Title"}
@@ -222,6 +239,7 @@ paths:
   /api/v1/clips/{name}/pin:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-role: editor
       operationId: pinClip
       summary: Keep a replay at the top of the fans' list. At most 8 are pinned.
       responses:
@@ -230,6 +248,7 @@ paths:
   /api/v1/clips/{name}/unpin:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-role: editor
       operationId: unpinClip
       summary: Return a pinned replay to its position.
       responses:
@@ -238,6 +257,7 @@ paths:
   /api/v1/clips/{name}/approve:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-role: moderator
       operationId: approveClip
       summary: Publish a pending upload or live feed.
       responses:
@@ -246,13 +266,47 @@ paths:
   /api/v1/clips/{name}/withdraw:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
+      x-role: moderator
       operationId: withdrawClip
       summary: Withdraw a clip for good. A pending upload is deleted, and a feed takes its replays with it.
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/moments:
+    post:
+      x-role: editor
+      operationId: cutMoment
+      summary: Publish one clip with an angle from each camera. Waits for an out point up to 60 s ahead.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                at: {type: string, format: date-time, description: The event's time. The default is now.}
+                before_s: {type: number, minimum: 0, maximum: 60, default: 10}
+                after_s: {type: number, minimum: 0, maximum: 60, default: 0, description: With before_s from 0.1 to 60.}
+                title: {$ref: "#/components/schemas/Title"}
+                streams:
+                  type: array
+                  description: The angles in their order. The default is every camera but fans'.
+                  minItems: 1
+                  maxItems: 16
+                  uniqueItems: true
+                  items: {type: string}
+                idempotency_key:
+                  type: string
+                  description: A repetition returns the same clip, or 409 if a field differs or it was withdrawn.
+                  minLength: 1
+                  maxLength: 200
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/uploads:
     post:
+      x-role: editor
       operationId: uploadClip
       summary: Store a video file as a clip. A fan's clip is pending until it is approved.
       security: [adminToken: [], ticketToken: []]
@@ -309,6 +363,7 @@ paths:
   /api/v1/feeds/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     delete:
+      x-role: moderator
       operationId: endFeed
       summary: End a feed once its video is saved. 503 means not yet, and a 410 names any lost video.
       security: [adminToken: [], ticketToken: []]
@@ -317,6 +372,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/tickets:
     get:
+      x-role: viewer
       operationId: getTicketStatus
       summary: Read the match that tickets are issued for, its revocations and its content key epoch.
       responses:
@@ -395,6 +451,74 @@ paths:
                   key_index: {type: integer}
                   public_key: {type: string, description: 64 hexadecimal digits.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/session:
+    get:
+      x-role: viewer
+      operationId: getSession
+      summary: Get the name and the role of the caller.
+      responses:
+        "200": {$ref: "#/components/responses/Operator"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/operators:
+    get:
+      operationId: listOperators
+      summary: List the accounts by name.
+      responses:
+        "200": {$ref: "#/components/responses/Operators"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addOperator
+      summary: Add an account. Only this answer has its token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, role]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                role: {$ref: "#/components/schemas/Role"}
+      responses:
+        "201": {$ref: "#/components/responses/Operator"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/operators/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    delete:
+      operationId: removeOperator
+      summary: Void an account's token for good.
+      responses:
+        "200": {$ref: "#/components/responses/Operators"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/audit:
+    get:
+      operationId: listAuditEntries
+      summary: List the operators' changes in this match, newest first.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
+        - {name: before, in: query, description: The next_before of the previous page., schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next_before: {type: integer, nullable: true}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        sequence: {type: integer}
+                        at: {type: string, format: date-time}
+                        operator: {type: string, description: "An account's name, or admin.token."}
+                        action: {type: string, example: withdraw_clip}
+                        target: {type: string, description: "The name of a clip, a stream or an account, or empty."}
+                        detail: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: getHealth
@@ -414,11 +538,12 @@ paths:
           content: {text/plain: {schema: {type: string}}}
 components:
   securitySchemes:
-    adminToken: {type: http, scheme: bearer, description: The content of admin.token.}
+    adminToken: {type: http, scheme: bearer, description: "The content of admin.token, or the token of an operator with the route's x-role (default: admin) or a later one."}
     monitorToken: {type: http, scheme: bearer, description: The content of monitor.token.}
     ticketToken: {type: http, scheme: bearer, description: A fan's ticket token.}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Angle: {name: angle, in: query, description: Of a moment. The default is its first visible one., schema: {type: integer, minimum: 0, maximum: 15}}
     StreamId: {name: stream_id, in: query, description: 0 is the latest stream of the name., schema: {type: integer, default: 0}}
     Title: {name: title, in: query, schema: {$ref: "#/components/schemas/Title"}}
   requestBodies:
@@ -434,7 +559,7 @@ components:
   responses:
     Error:
       description: >-
-        400 invalid request, 401 missing or invalid token, 403 needs the admin token, 404 not found,
+        400 invalid request, 401 missing or invalid token, 403 needs an operator or a higher role, 404 not found,
         408 upload too slow, 409 conflict with the current state, 410 the feed has ended, 412 the
         feed must be resumed, 413 body
         too large, 422 not an acceptable video, 429 rate limit, 501 ffmpeg is not installed, 503 no
@@ -445,6 +570,14 @@ components:
     Clip:
       description: The clip.
       content: {application/json: {schema: {$ref: "#/components/schemas/Clip"}}}
+    Operator:
+      description: The operator.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Operator"}}}
+    Operators:
+      description: All accounts.
+      content:
+        application/json:
+          schema: {type: object, properties: {operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}}}
     Video:
       description: A fragmented MP4 file.
       headers:
@@ -480,7 +613,7 @@ components:
           seat: {type: integer, minimum: 0, maximum: 999}
     Name:
       type: string
-      description: At most 48 characters for a stream, and 80 for a clip.
+      description: At most 48 characters for a stream or an operator, and 80 for a clip.
       pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,79}$"
     Title:
       type: string
@@ -522,7 +655,7 @@ components:
         name: {type: string}
         title: {type: string}
         stream_title: {type: string, description: "Only for a feed: the title that fans see, which is shortened to 48 bytes."}
-        kind: {type: string, enum: [cut, upload, fan_feed]}
+        kind: {type: string, enum: [cut, upload, fan_feed, moment]}
         state: {type: string, enum: [pending, published, ended, withdrawn]}
         rank: {type: string, enum: [pinned, official, fan]}
         approved: {type: boolean, description: It was published at some time.}
@@ -534,6 +667,33 @@ components:
         created_at_ms: {type: integer, format: int64}
         segment_count: {type: integer}
         phone_id: {type: integer, description: The submitting ticket. Shown only to the operator.}
+        moment:
+          type: object
+          description: Only for a moment, whose other fields describe its first angle. It is hidden if all angles are.
+          properties:
+            at: {type: string, format: date-time}
+            instant_ms: {type: integer, description: The event's position on the moment's timeline.}
+            omitted_streams: {type: array, description: The cameras without video at that time., items: {type: string}}
+            angles:
+              type: array
+              items:
+                type: object
+                properties:
+                  angle: {type: integer}
+                  stream: {type: string}
+                  start_ms: {type: integer, description: The in point's position on the moment's timeline.}
+                  duration_ms: {type: integer}
+                  in_ms: {type: integer}
+                  out_ms: {type: integer}
+                  hidden: {type: boolean}
+    Role: {type: string, enum: [viewer, moderator, editor, admin], description: Each includes those before it.}
+    Operator:
+      type: object
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        created_at: {type: string, format: date-time}
+        token: {type: string}
     Status:
       type: object
       properties:

@@ -9,8 +9,10 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.OperationHistory.Step;
+import org.gareplay.server.origin.entry.Account;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -37,6 +39,8 @@ class LinearizabilityTest {
 
   private final List<OperationHistory<String>> clips = new ArrayList<>();
   private final List<OperationHistory<SeatState>> seats = new ArrayList<>();
+  private final List<OperationHistory<String>> moments = new ArrayList<>();
+  private final List<OperationHistory<String>> accounts = new ArrayList<>();
   private VirtualCluster cluster;
 
   static IntStream listSeeds() {
@@ -56,10 +60,14 @@ class LinearizabilityTest {
     for (int index = 0; index < OBJECT_COUNT; index++) {
       clips.add(new OperationHistory<>(ABSENT));
       seats.add(new OperationHistory<>(new SeatState(0, 0)));
+      moments.add(new OperationHistory<>(ABSENT));
+      accounts.add(new OperationHistory<>(ABSENT));
       injectFault();
       for (int count = 0; count < OPERATIONS_PER_OBJECT; count++) {
         startClipOperation(index);
         startSeatOperation(index);
+        startMomentOperation(index);
+        startAccountOperation(index);
         cluster.advanceMs(cluster.random.nextInt(250));
       }
     }
@@ -67,6 +75,8 @@ class LinearizabilityTest {
     for (int index = 0; index < OBJECT_COUNT; index++) {
       readClip(index);
       readSeat(index);
+      readMoment(index);
+      readAccount(index);
     }
     cluster.advanceMs(1000);
 
@@ -75,6 +85,11 @@ class LinearizabilityTest {
     assertThat(histories).filteredOn(history -> !history.isLinearizable()).isEmpty();
     assertThat(histories.stream().mapToLong(OperationHistory::countOutputs).sum())
         .isGreaterThan((long) OBJECT_COUNT * OPERATIONS_PER_OBJECT);
+    for (List<OperationHistory<String>> objects : List.of(moments, accounts)) {
+      assertThat(objects).filteredOn(history -> !history.isLinearizable()).isEmpty();
+      assertThat(objects.stream().mapToLong(OperationHistory::countOutputs).sum())
+          .isGreaterThan((long) OBJECT_COUNT * OPERATIONS_PER_OBJECT / 2);
+    }
   }
 
   private void injectFault() {
@@ -153,6 +168,80 @@ class LinearizabilityTest {
           Clip clip = match.getCatalogue().findClip("clip-" + index);
           return clip == null ? ABSENT : clip.isOpen() ? clip.title() : WITHDRAWN;
         });
+  }
+
+  /** A moment's state is {@link #ABSENT}, {@link #WITHDRAWN} or the hash of its request. */
+  private void startMomentOperation(int index) {
+    String name = "moment-" + index;
+    int choice = cluster.random.nextInt(10);
+    if (choice < 4) {
+      String hash = Integer.toString(choice % 2);
+      submitCommand(
+          moments.get(index),
+          new Command.CutMoment(name, "", 1000, 500, 500, List.of(), choice % 2),
+          CommandResult::status,
+          state ->
+              state.equals(ABSENT) || state.equals(hash)
+                  ? new Step<>(hash, Status.OK)
+                  : new Step<>(state, Status.CONFLICT));
+    } else if (choice < 5) {
+      submitCommand(
+          moments.get(index),
+          new Command.ModerateClip(name, false),
+          CommandResult::status,
+          state ->
+              state.equals(ABSENT)
+                  ? new Step<>(state, Status.NOT_FOUND)
+                  : new Step<>(WITHDRAWN, Status.OK));
+    } else {
+      readMoment(index);
+    }
+  }
+
+  private void readMoment(int index) {
+    readState(
+        moments.get(index),
+        match -> {
+          Clip clip = match.getCatalogue().findClip("moment-" + index);
+          return clip == null
+              ? ABSENT
+              : clip.isOpen() ? Long.toString(clip.moment().requestHash()) : WITHDRAWN;
+        });
+  }
+
+  /** An account's state is {@link #ABSENT} or the hash of its token. */
+  private void startAccountOperation(int index) {
+    String name = "operator-" + index;
+    Sha256 hash = Account.hashToken(Long.toString(cluster.random.nextLong()));
+    switch (cluster.random.nextInt(3)) {
+      case 0 ->
+          submitCommand(
+              accounts.get(index),
+              new Command.AddAccount(name, Account.Role.EDITOR, hash),
+              CommandResult::status,
+              state ->
+                  state.equals(ABSENT)
+                      ? new Step<>(hash.toString(), Status.OK)
+                      : new Step<>(state, Status.CONFLICT));
+      case 1 ->
+          submitCommand(
+              accounts.get(index),
+              new Command.RemoveAccount(name),
+              CommandResult::status,
+              state -> new Step<>(ABSENT, state.equals(ABSENT) ? Status.NOT_FOUND : Status.OK));
+      default -> readAccount(index);
+    }
+  }
+
+  private void readAccount(int index) {
+    readState(
+        accounts.get(index),
+        match ->
+            match.getAccess().getAccounts().listAccounts().stream()
+                .filter(account -> account.name().equals("operator-" + index))
+                .map(account -> account.tokenHash().toString())
+                .reduce(String::concat)
+                .orElse(ABSENT));
   }
 
   private void startSeatOperation(int index) {

@@ -69,6 +69,7 @@ class OriginCampaignTest {
       cluster.refusingConnections = refusingConnections;
       cluster.nodes.forEach(node -> node.clockDriftPpm = cluster.random.nextInt(-50, 51));
       List<String> clipNames = new ArrayList<>();
+      OperatorWorkload operators = new OperatorWorkload(cluster, seed);
       Set<Integer> rebuildingIds = new HashSet<>();
       SimulatedDisk[] backups = new SimulatedDisk[3];
       DiskFaults diskFaults = new DiskFaults(cluster, rebuildingIds);
@@ -91,6 +92,7 @@ class OriginCampaignTest {
           Arrays.fill(backups, null);
         }
         cutClip(cluster, clipNames);
+        operators.submitCommand();
       }
       Arrays.stream(backups).filter(Objects::nonNull).forEach(SimulatedDisk::close);
       cluster.lossShare = 0;
@@ -108,6 +110,7 @@ class OriginCampaignTest {
           .doesNotHaveDuplicates();
       assertThat(clipNames)
           .isSubsetOf(cluster.edge.clipEntries.values().stream().map(ClipEntry::name).toList());
+      operators.assertNothingIsLost();
       return cluster.trafficDigest.digest();
     }
   }

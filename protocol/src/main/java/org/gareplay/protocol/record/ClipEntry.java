@@ -233,7 +233,7 @@ public record ClipEntry(
               ordinal,
               moment));
     }
-    return clips;
+    return Collections.unmodifiableList(clips);
   }
 
   /** Returns the element of {@link #listAngles} that has {@code angleName}, or null. */

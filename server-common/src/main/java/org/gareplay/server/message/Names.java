@@ -9,6 +9,7 @@ import org.gareplay.protocol.record.Directory;
 public final class Names {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
   private static final int MAX_CLIP_NAME_LENGTH = 80;
+  private static final int MAX_OPERATOR_NAME_LENGTH = 48;
 
   private Names() {}
 
@@ -18,6 +19,10 @@ public final class Names {
 
   public static String checkClipName(String name) {
     return checkName("clip", name, MAX_CLIP_NAME_LENGTH);
+  }
+
+  public static String checkOperatorName(String name) {
+    return checkName("operator", name, MAX_OPERATOR_NAME_LENGTH);
   }
 
   private static String checkName(String kind, String name, int maxLength) {

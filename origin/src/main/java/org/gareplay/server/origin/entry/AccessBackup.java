@@ -1,16 +1,21 @@
 package org.gareplay.server.origin.entry;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.SyncQueue;
 
 /**
- * A second copy of the log's restrictions that outlast the match, for {@code match new} on a
- * damaged log. The file is a sequence of {@link CarriedAccess} frames.
+ * A second copy of the log's restrictions and accounts that outlast the match, for {@code match
+ * new} on a damaged log. The file is a sequence of {@link CarriedAccess} frames.
  */
 public final class AccessBackup {
   public static final String FILE_NAME = "access-backup";
@@ -26,6 +31,8 @@ public final class AccessBackup {
   /** Logged revocations of {@link #resetPhoneIds}. They count unless a restore follows them. */
   private final Set<Integer> provisionalPhoneIds = new TreeSet<>();
 
+  private final Map<Sha256, Account> accountsByTokenHash = new LinkedHashMap<>();
+  private final List<Account> unwrittenAccounts = new ArrayList<>();
   private boolean keyRetired;
   private boolean intact;
   private boolean writeDue;
@@ -45,6 +52,7 @@ public final class AccessBackup {
     intact = offset > 0 && offset == bytes.length;
     writeDue = !intact;
     unwrittenPhoneIds.clear();
+    unwrittenAccounts.clear();
   }
 
   private byte[] readFile() {
@@ -64,13 +72,14 @@ public final class AccessBackup {
     confirmProvisionalIds();
     Set<Integer> resetIds = new TreeSet<>(resetPhoneIds);
     resetIds.removeAll(phoneIds);
-    return new CarriedAccess(keyRetired, phoneIds, resetIds);
+    return new CarriedAccess(keyRetired, phoneIds, resetIds, listAccounts());
   }
 
   public void addChange(Change change) {
     if (change.privateKey().length > 0) {
       addRestrictions(new CarriedAccess(true, Set.of()));
     }
+    change.accounts().forEach(this::addAccount);
     AccessChange access = change.access();
     if (access == null) {
       return;
@@ -100,6 +109,20 @@ public final class AccessBackup {
     writeDue |= added.keyRetired() && !keyRetired;
     keyRetired |= added.keyRetired();
     added.seasonPhoneIds().forEach(this::addPhoneId);
+    added.accounts().forEach(this::addAccount);
+  }
+
+  private void addAccount(Account account) {
+    Account held = accountsByTokenHash.get(account.tokenHash());
+    if (account.supersedes(held)) {
+      accountsByTokenHash.put(account.tokenHash(), account);
+      unwrittenAccounts.add(account);
+      writeDue = true;
+    }
+  }
+
+  private List<Account> listAccounts() {
+    return List.copyOf(accountsByTokenHash.values());
   }
 
   private void addPhoneId(int phoneId) {
@@ -119,7 +142,10 @@ public final class AccessBackup {
       return;
     }
     boolean spaceAvailable =
-        disk.getFreeBytes() > RESERVED_BYTES + (long) Integer.BYTES * phoneIds.size();
+        disk.getFreeBytes()
+            > RESERVED_BYTES
+                + (long) Integer.BYTES * phoneIds.size()
+                + (long) Account.MAX_BYTES * accountsByTokenHash.size();
     if (writeDue && (!intact || !spaceAvailable)) {
       disk.deleteFile(FILE_NAME);
       intact = false;
@@ -134,10 +160,16 @@ public final class AccessBackup {
     if (writeDue) {
       disk.appendBytes(
           FILE_NAME,
-          new CarriedAccess(keyRetired, intact ? unwrittenPhoneIds : phoneIds).encodeFrame());
+          new CarriedAccess(
+                  keyRetired,
+                  intact ? unwrittenPhoneIds : phoneIds,
+                  Set.of(),
+                  intact ? unwrittenAccounts : listAccounts())
+              .encodeFrame());
     }
     syncQueue.runAfterSync(() -> {});
     unwrittenPhoneIds.clear();
+    unwrittenAccounts.clear();
     intact = true;
     writeDue = false;
     rewriteDue = false;

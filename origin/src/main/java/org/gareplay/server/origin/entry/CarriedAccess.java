@@ -2,6 +2,7 @@ package org.gareplay.server.origin.entry;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,23 +17,33 @@ import org.gareplay.server.storage.StorageFormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The restrictions that {@code match new} leaves in a data directory for the next match.
+ * The restrictions and accounts that {@code match new} leaves in a data directory for the next
+ * match.
  *
  * @param keyRetired whether a rotation has retired {@code signing.key}
  * @param seasonPhoneIds the season tickets that were revoked by their tokens
  * @param resetPhoneIds those whose revocations were dropped, which a restored log must not repeat
+ * @param accounts the operators' accounts, the removed ones included
  */
 public record CarriedAccess(
-    boolean keyRetired, Set<Integer> seasonPhoneIds, Set<Integer> resetPhoneIds) {
+    boolean keyRetired,
+    Set<Integer> seasonPhoneIds,
+    Set<Integer> resetPhoneIds,
+    List<Account> accounts) {
   public static final String FILE_NAME = "carried-access";
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Precedes {@link #resetPhoneIds}. No phone id is negative. */
   private static final int SEPARATOR = -1;
 
   public CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
     this(keyRetired, seasonPhoneIds, Set.of());
+  }
+
+  public CarriedAccess(
+      boolean keyRetired, Set<Integer> seasonPhoneIds, Set<Integer> resetPhoneIds) {
+    this(keyRetired, seasonPhoneIds, resetPhoneIds, List.of());
   }
 
   public static CarriedAccess readFile(Disk disk) {
@@ -44,11 +55,15 @@ public record CarriedAccess(
   }
 
   static CarriedAccess readFrom(@Nullable WireReader in) {
-    if (in == null || in.readUint8() != FORMAT_VERSION) {
+    int version = in == null ? 0 : in.readUint8();
+    if (in == null || version < 1 || version > FORMAT_VERSION) {
       throw new StorageFormatException(
           "the file " + FILE_NAME + " is corrupt or has a newer format; copy another replica's");
     }
     boolean keyRetired = in.readBoolean();
+    // Merges can exceed the limit of accounts.
+    List<Account> accounts =
+        version >= 2 ? in.readList(Character.MAX_VALUE, Account::readFrom) : List.of();
     Set<Integer> phoneIds = new TreeSet<>();
     Set<Integer> resetIds = new TreeSet<>();
     Set<Integer> target = phoneIds;
@@ -60,7 +75,7 @@ public record CarriedAccess(
         target.add(value);
       }
     }
-    return new CarriedAccess(keyRetired, phoneIds, resetIds);
+    return new CarriedAccess(keyRetired, phoneIds, resetIds, accounts);
   }
 
   /**
@@ -95,18 +110,22 @@ public record CarriedAccess(
   public CarriedAccess withoutRevocations() {
     Set<Integer> resetIds = new TreeSet<>(resetPhoneIds);
     resetIds.addAll(seasonPhoneIds);
-    return new CarriedAccess(keyRetired, Set.of(), resetIds);
+    return new CarriedAccess(keyRetired, Set.of(), resetIds, accounts);
   }
 
   /** Writes no file if there is nothing to carry. */
   public void writeFile(Path directory) throws IOException {
-    if (keyRetired || !seasonPhoneIds.isEmpty() || !resetPhoneIds.isEmpty()) {
+    if (keyRetired
+        || !seasonPhoneIds.isEmpty()
+        || !resetPhoneIds.isEmpty()
+        || !accounts.isEmpty()) {
       DirectoryMarkers.writeFile(directory.resolve(FILE_NAME), encodeFrame());
     }
   }
 
   byte[] encodeFrame() {
     WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION).writeBoolean(keyRetired);
+    out.writeList(accounts, Account::writeAccount);
     seasonPhoneIds.forEach(out::writeInt32);
     if (!resetPhoneIds.isEmpty()) {
       out.writeInt32(SEPARATOR);

@@ -5,17 +5,20 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Moment;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.message.Names;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An item of the catalogue as the operator sees it. Phones learn only of published replays.
  *
  * @param phoneId the ticket of the fan who submitted it, {@link #OPERATOR} or {@link #FANS}
  * @param createdAtMs wall-clock time
+ * @param moment all angles of a moment, whose {@code content} is the first; otherwise null
  */
 public record Clip(
     String name,
@@ -26,7 +29,8 @@ public record Clip(
     long createdAtMs,
     Content content,
     boolean pinned,
-    Feed feed) {
+    Feed feed,
+    @Nullable MomentCut moment) {
   public static final int OPERATOR = -1;
 
   /** The submitter of a cut that any number of fans asked for. */
@@ -51,6 +55,20 @@ public record Clip(
     /** Content that plays whole. */
     public Content(int streamId, StreamFormat format, List<ClipEntry.Run> runs, int durationMs) {
       this(streamId, format, runs, durationMs, 0, durationMs);
+    }
+
+    public static Content fromAngle(Moment.Angle angle) {
+      return new Content(
+          angle.streamId(),
+          angle.format(),
+          angle.runs(),
+          angle.durationMs(),
+          angle.inMs(),
+          angle.outMs());
+    }
+
+    public Moment.Angle toAngle(int startMs) {
+      return new Moment.Angle(streamId, format, runs, durationMs, inMs, outMs, startMs);
     }
 
     public int getPlayedMs() {
@@ -115,7 +133,9 @@ public record Clip(
     /** A file, stored under a stream id of its own. */
     UPLOAD,
     /** A fan's live camera. Once approved, it becomes the live stream of the same name. */
-    FAN_FEED
+    FAN_FEED,
+    /** Segments of several live streams, from the same interval. */
+    MOMENT
   }
 
   /** The stage of moderation. Withdrawal is final. */
@@ -140,7 +160,7 @@ public record Clip(
       int phoneId,
       long createdAtMs,
       Content content) {
-    this(name, title, kind, state, phoneId, createdAtMs, content, false, Feed.NONE);
+    this(name, title, kind, state, phoneId, createdAtMs, content, false, Feed.NONE, null);
   }
 
   /** Returns whether the clip has neither ended nor been withdrawn. */
@@ -177,29 +197,47 @@ public record Clip(
     return content.listSegments();
   }
 
+  /** Returns a copy for each angle of a moment, with its content; for another clip, only itself. */
+  public List<Clip> listAngles() {
+    return moment == null
+        ? List.of(this)
+        : moment.video().angles().stream().map(Content::fromAngle).map(this::withContent).toList();
+  }
+
   public Clip withState(State newState) {
     boolean staysPinned = pinned && newState == State.PUBLISHED;
-    return new Clip(name, title, kind, newState, phoneId, createdAtMs, content, staysPinned, feed);
+    return new Clip(
+        name, title, kind, newState, phoneId, createdAtMs, content, staysPinned, feed, moment);
   }
 
   public Clip withTitle(String newTitle) {
-    return new Clip(name, newTitle, kind, state, phoneId, createdAtMs, content, pinned, feed);
+    return new Clip(
+        name, newTitle, kind, state, phoneId, createdAtMs, content, pinned, feed, moment);
   }
 
   public Clip withPhoneId(int newPhoneId) {
-    return new Clip(name, title, kind, state, newPhoneId, createdAtMs, content, pinned, feed);
+    return new Clip(
+        name, title, kind, state, newPhoneId, createdAtMs, content, pinned, feed, moment);
   }
 
   public Clip withContent(Content newContent) {
-    return new Clip(name, title, kind, state, phoneId, createdAtMs, newContent, pinned, feed);
+    return new Clip(
+        name, title, kind, state, phoneId, createdAtMs, newContent, pinned, feed, moment);
   }
 
   public Clip withPinned(boolean newPinned) {
-    return new Clip(name, title, kind, state, phoneId, createdAtMs, content, newPinned, feed);
+    return new Clip(
+        name, title, kind, state, phoneId, createdAtMs, content, newPinned, feed, moment);
   }
 
   public Clip withFeed(Feed newFeed) {
-    return new Clip(name, title, kind, state, phoneId, createdAtMs, content, pinned, newFeed);
+    return new Clip(
+        name, title, kind, state, phoneId, createdAtMs, content, pinned, newFeed, moment);
+  }
+
+  private Clip withMoment(@Nullable MomentCut newMoment) {
+    return new Clip(
+        name, title, kind, state, phoneId, createdAtMs, content, pinned, feed, newMoment);
   }
 
   static Clip readFrom(WireReader in) {
@@ -208,7 +246,8 @@ public record Clip(
     int outMs = in.readInt32("out point", inMs, clip.content.durationMs);
     return clip.withContent(clip.content.withPoints(inMs, outMs))
         .withPinned(in.readBoolean())
-        .withFeed(Feed.readFrom(in));
+        .withFeed(Feed.readFrom(in))
+        .withMoment(clip.kind == Kind.MOMENT ? MomentCut.readFrom(in) : null);
   }
 
   /** Reads the fields that log entries of version 2 have. */
@@ -241,5 +280,8 @@ public record Clip(
         .writeList(content.runs, ClipEntry.Run::writeRun)
         .writeInt32(content.durationMs);
     feed.writeTo(writer.writeInt32(content.inMs).writeInt32(content.outMs).writeBoolean(pinned));
+    if (moment != null) {
+      moment.writeTo(writer);
+    }
   }
 }

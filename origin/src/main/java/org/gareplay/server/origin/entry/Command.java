@@ -8,6 +8,7 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
@@ -61,6 +62,21 @@ public sealed interface Command {
       case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 33 -> new RetireFirstKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      case 40 ->
+          new CutMoment(
+              in.readString(),
+              in.readString(),
+              in.readInt64(),
+              in.readInt32(),
+              in.readInt32(),
+              in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString),
+              in.readInt64());
+      case 41 -> new RequestFeedEnd(in.readString());
+      case 42 ->
+          new AddAccount(
+              in.readString(), Account.Role.parseRole(in.readString()), Sha256.readFrom(in));
+      case 43 -> new RemoveAccount(in.readString());
+      case 44 -> new MergeAccounts(in.readList(MergeAccounts.MAX_COUNT, Account::readFrom));
       default -> throw new UnknownTypeException("command", typeCode);
     };
   }
@@ -71,6 +87,14 @@ public sealed interface Command {
     }
     Names.checkTitle(title);
     Names.checkStreamName(stream);
+  }
+
+  private static void checkStreamNames(String field, List<String> names) {
+    if (names.size() > Directory.MAX_STREAM_COUNT || Set.copyOf(names).size() < names.size()) {
+      throw new IllegalArgumentException(
+          field + " must be at most " + Directory.MAX_STREAM_COUNT + " distinct stream names");
+    }
+    names.forEach(Names::checkStreamName);
   }
 
   /** A command whose result is the name of the clip that it adds, changes or finds. */
@@ -134,6 +158,48 @@ public sealed interface Command {
     public void writeTo(WireWriter writer) {
       writer.writeInt8(11).writeString(name).writeString(title).writeString(stream);
       writer.writeInt64(inMs).writeInt64(outMs);
+    }
+  }
+
+  /**
+   * Cuts several cameras around the wall-clock time {@code atMs}, once they have saved that video.
+   * If {@code name} exists with the same {@code requestHash}, the command has no effect.
+   *
+   * @param streams in the order of the angles; empty for all of the venue's cameras
+   */
+  record CutMoment(
+      String name,
+      String title,
+      long atMs,
+      int beforeMs,
+      int afterMs,
+      List<String> streams,
+      long requestHash)
+      implements ClipCommand {
+    /** Leaves room in a clip for the video between a key frame and the in point. */
+    public static final int MAX_DURATION_MS = 60_000;
+
+    private static final int MIN_DURATION_MS = 100;
+
+    public CutMoment {
+      Names.checkClipName(name);
+      Names.checkTitle(title);
+      checkStreamNames("streams", streams);
+      long durationMs = (long) beforeMs + afterMs;
+      if (Math.min(beforeMs, afterMs) < 0
+          || durationMs < MIN_DURATION_MS
+          || durationMs > MAX_DURATION_MS) {
+        throw new IllegalArgumentException(
+            "before_s and after_s add up to %s s, expected %s to %d s"
+                .formatted(durationMs / 1000.0, MIN_DURATION_MS / 1000.0, MAX_DURATION_MS / 1000));
+      }
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(40).writeString(name).writeString(title).writeInt64(atMs);
+      writer.writeInt32(beforeMs).writeInt32(afterMs);
+      writer.writeList(streams, WireWriter::writeString).writeInt64(requestHash);
     }
   }
 
@@ -244,6 +310,18 @@ public sealed interface Command {
     }
   }
 
+  /** Records in the audit log who ends an open feed. Its host submits {@link EndFeed} later. */
+  record RequestFeedEnd(String name) implements ClipCommand {
+    public RequestFeedEnd {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(41).writeString(name);
+    }
+  }
+
   /** Stores one whole segment of an upload. */
   record StoreSegment(SegmentId segment, boolean last, StreamFormat format, CaptureChunk chunk)
       implements Command {
@@ -312,12 +390,7 @@ public sealed interface Command {
   /** Moves {@code streams} to the top of the directory, in this order. */
   record RankStreams(List<String> streams) implements Command {
     public RankStreams {
-      if (streams.size() > Directory.MAX_STREAM_COUNT
-          || Set.copyOf(streams).size() < streams.size()) {
-        throw new IllegalArgumentException(
-            "names must be at most " + Directory.MAX_STREAM_COUNT + " distinct stream names");
-      }
-      streams.forEach(Names::checkStreamName);
+      checkStreamNames("names", streams);
     }
 
     @Override
@@ -335,6 +408,46 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(9).writeString(stream);
+    }
+  }
+
+  /** A command that changes the operators' accounts. */
+  sealed interface AccountCommand extends Command {}
+
+  /** Adds an account, unless one of that name exists. */
+  record AddAccount(String name, Account.Role role, Sha256 tokenHash) implements AccountCommand {
+    public AddAccount {
+      if (Names.checkOperatorName(name).equalsIgnoreCase(Actor.ADMIN_TOKEN.name())) {
+        throw new IllegalArgumentException("operator name \"" + name + "\" is reserved");
+      }
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      tokenHash.writeTo(writer.writeInt8(42).writeString(name).writeString(role.getLabel()));
+    }
+  }
+
+  /** Voids an account's token for good. Its name is free again. */
+  record RemoveAccount(String name) implements AccountCommand {
+    public RemoveAccount {
+      Names.checkOperatorName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(43).writeString(name);
+    }
+  }
+
+  /** Adds the accounts and removals of earlier matches that the log lacks. */
+  record MergeAccounts(List<Account> accounts) implements AccountCommand {
+    /** Fits in one log entry. */
+    public static final int MAX_COUNT = 100;
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(44).writeList(accounts, Account::writeAccount);
     }
   }
 

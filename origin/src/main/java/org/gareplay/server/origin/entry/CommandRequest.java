@@ -2,6 +2,7 @@ package org.gareplay.server.origin.entry;
 
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transmission of a command to the leader.
@@ -11,9 +12,16 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param sessionId identifies the submitting replica until it restarts
  * @param sequence the number of the command in its session
  * @param oldestSequence all commands of the session below this number have completed
+ * @param actor null unless an operator has submitted the command
  */
 public record CommandRequest(
-    long id, int term, long sessionId, long sequence, long oldestSequence, Command command) {
+    long id,
+    int term,
+    long sessionId,
+    long sequence,
+    long oldestSequence,
+    Command command,
+    @Nullable Actor actor) {
 
   /**
    * The answer to a command that wrote no log entry.
@@ -42,11 +50,16 @@ public record CommandRequest(
         in.readInt64(),
         in.readInt64(),
         in.readInt64(),
-        Command.readFrom(in));
+        Command.readFrom(in),
+        in.readBoolean() ? Actor.readFrom(in) : null);
   }
 
   public void writeTo(WireWriter out) {
     out.writeInt64(id).writeInt32(term).writeInt64(sessionId);
     command.writeTo(out.writeInt64(sequence).writeInt64(oldestSequence));
+    out.writeBoolean(actor != null);
+    if (actor != null) {
+      actor.writeTo(out);
+    }
   }
 }

@@ -10,6 +10,7 @@ import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult.Status;
+import org.gareplay.server.origin.entry.MomentCut;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.state.Catalogue;
 import org.gareplay.server.origin.state.MatchState;
@@ -22,6 +23,8 @@ public final class ChangePlanner {
   private final MatchTimeService time;
   private final StreamPlanner streams;
   private final CutPlanner cuts;
+  private final MomentPlanner moments;
+  private final AccountPlanner accounts;
 
   public ChangePlanner(MatchState state, MatchTimeService time, StreamPlanner streams) {
     this.state = state;
@@ -29,6 +32,13 @@ public final class ChangePlanner {
     this.streams = streams;
     catalogue = state.getCatalogue();
     cuts = new CutPlanner(state, time);
+    moments = new MomentPlanner(state, time);
+    accounts = new AccountPlanner(state.getAccess().getAccounts(), time);
+  }
+
+  /** Returns false while {@code command} must wait for video. */
+  public boolean isDue(Command command) {
+    return !(command instanceof Command.CutMoment moment) || moments.isDue(moment);
   }
 
   /**
@@ -49,6 +59,8 @@ public final class ChangePlanner {
       return needsStream
           ? streams.addStream(requestId, clip.name(), Clip.Feed.FORMAT, clip)
           : storeClip(requestId, clip);
+    } else if (command instanceof Command.AccountCommand accountCommand) {
+      return new Change(requestId, null, null).withAccounts(accounts.planAccounts(accountCommand));
     } else if (command instanceof Command.RetireFirstKey retire) {
       return state.getKeyIndex() > 0
           ? Change.NONE
@@ -69,6 +81,10 @@ public final class ChangePlanner {
       return cuts.planCut(cut);
     } else if (command instanceof Command.CutForFan cut) {
       return cuts.planFanCut(cut);
+    } else if (command instanceof Command.CutMoment moment) {
+      return moments.planMoment(moment);
+    } else if (command instanceof Command.RequestFeedEnd end) {
+      return catalogue.getClip(end.name());
     } else if (command instanceof Command.AddClip add) {
       return checkNewClip(add.clip());
     } else if (command instanceof Command.ModerateClip moderate) {
@@ -159,6 +175,7 @@ public final class ChangePlanner {
 
   SignedRecord signClipEntry(Clip clip) {
     Clip.Content content = clip.content();
+    MomentCut moment = clip.moment();
     ClipEntry entry =
         new ClipEntry(
             state.getDirectory().matchId(),
@@ -173,7 +190,8 @@ public final class ChangePlanner {
             content.inMs(),
             content.outMs(),
             clip.getRank(),
-            catalogue.getOrdinal(clip.name()));
+            catalogue.getOrdinal(clip.name()),
+            moment == null ? null : moment.video());
     return state.getSigner().signRecord(entry, time.getNowMs());
   }
 }

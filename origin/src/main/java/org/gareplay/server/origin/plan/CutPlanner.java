@@ -53,6 +53,7 @@ final class CutPlanner {
     }
     if (existing == null
         || existing.state() != Clip.State.PUBLISHED
+        || existing.kind() == Clip.Kind.MOMENT
         || !existing.content().equals(content)) {
       return createClip(cutter, name, command.title(), Clip.OPERATOR, content);
     }
@@ -75,11 +76,12 @@ final class CutPlanner {
     Clip.Content content = cutter.selectBefore(outMs, Command.CutForFan.DURATION_MS);
     long inMs = Math.max(cutter.getInMs(content), outMs - Command.CutForFan.DURATION_MS);
     List<Clip> overlapping =
-        state.getCatalogue().listClips(clip -> clip.content().overlaps(content));
+        state.getCatalogue().listAngles(angle -> angle.content().overlaps(content));
     Clip merged = null;
     for (Clip clip : overlapping) {
       long clipInMs = cutter.getInMs(clip.content());
       if (clip.state() != Clip.State.PUBLISHED
+          || clip.kind() == Clip.Kind.MOMENT
           || clipInMs > inMs
           || cutter.getOutMs(clip.content()) <= inMs) {
         continue;

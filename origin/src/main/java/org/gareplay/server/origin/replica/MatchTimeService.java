@@ -105,7 +105,7 @@ public final class MatchTimeService {
     return clock.isRunning() ? getWallClockMs() - getNowMs() - referenceWallOffsetMs : 0;
   }
 
-  long getWallOffsetMs() {
+  public long getWallOffsetMs() {
     return referenceWallOffsetMs;
   }
 

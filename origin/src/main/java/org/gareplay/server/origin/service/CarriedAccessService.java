@@ -36,9 +36,7 @@ public final class CarriedAccessService {
             .toList();
     dueUs = Long.MAX_VALUE;
     commands.submitCommand(
-        revocations.isEmpty()
-            ? new Command.RetireFirstKey(replica.host().drawSecret())
-            : new Command.RevokeTickets(revocations),
+        revocations.isEmpty() ? createOtherCommand() : new Command.RevokeTickets(revocations),
         result -> {
           dueUs = replica.context().getNowUs() + (result.isOk() ? 0 : RETRY_DELAY_US);
           if (result.status() == CommandResult.Status.CONFLICT) {
@@ -49,5 +47,14 @@ public final class CarriedAccessService {
             revocations.forEach(refused -> access.getCarriedPhoneIds().remove(refused.phoneId()));
           }
         });
+  }
+
+  private Command createOtherCommand() {
+    return access.isRotationCarried()
+        ? new Command.RetireFirstKey(replica.host().drawSecret())
+        : new Command.MergeAccounts(
+            access.getAccounts().getCarriedAccounts().stream()
+                .limit(Command.MergeAccounts.MAX_COUNT)
+                .toList());
   }
 }

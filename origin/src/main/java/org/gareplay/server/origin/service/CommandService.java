@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
@@ -22,6 +23,8 @@ import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.origin.entry.SegmentSlot;
 import org.gareplay.server.origin.plan.AccessPlanner;
+import org.gareplay.server.origin.plan.AccountPlanner;
+import org.gareplay.server.origin.plan.AuditNotes;
 import org.gareplay.server.origin.plan.ChangePlanner;
 import org.gareplay.server.origin.plan.MaintenancePlanner;
 import org.gareplay.server.origin.plan.RecordingPlanner;
@@ -59,6 +62,7 @@ public final class CommandService {
   private final ChangePlanner planner;
   private final MaintenancePlanner maintenance;
   private final AccessPlanner access;
+  private final AccountPlanner accounts;
   private final RecordingPlanner recordings;
   private final CommandSubmitter submitter;
   private final ReplyCache replies = new ReplyCache();
@@ -86,13 +90,20 @@ public final class CommandService {
     maintenance = new MaintenancePlanner(state, time, streams, planner, hasPublisher);
     access = new AccessPlanner(replica, time);
     recordings = new RecordingPlanner(state);
+    accounts = new AccountPlanner(state.getAccess().getAccounts(), time);
     int replicaId = config.replicaId();
     submitter =
         new CommandSubmitter(replica, barrier, sessionId, request -> onRequest(replicaId, request));
   }
 
   public void submitCommand(Command command, Consumer<CommandResult> callback) {
-    submitter.submitCommand(drawRequestId(), command, callback);
+    submitCommand(command, null, callback);
+  }
+
+  /** The audit log records the change if it has an {@code actor}. */
+  public void submitCommand(
+      Command command, @Nullable Actor actor, Consumer<CommandResult> callback) {
+    submitter.submitCommand(drawRequestId(), command, actor, callback);
   }
 
   /**
@@ -209,9 +220,11 @@ public final class CommandService {
     boolean publishersKnown = time.getServedUs() > PublisherArbiter.PUBLISHER_TIMEOUT_US;
     QueuedRequest firstWithBlob = null;
     for (QueuedRequest queued : requests.values()) {
-      if (queued.request.command().hasBlob()) {
+      Command command = queued.request.command();
+      if (command.hasBlob()) {
         firstWithBlob = firstWithBlob == null ? queued : firstWithBlob;
-      } else if (publishersKnown || !(queued.request.command() instanceof Command.RemoveStream)) {
+      } else if ((publishersKnown || !(command instanceof Command.RemoveStream))
+          && planner.isDue(command)) {
         return queued;
       }
     }
@@ -228,7 +241,7 @@ public final class CommandService {
     if (reply == null) {
       CommandResult result;
       try {
-        result = executeCommand(request.id(), request.command());
+        result = executeCommand(request.id(), request.command(), request.actor());
       } catch (CommandException e) {
         result = e.toResult();
       }
@@ -242,7 +255,11 @@ public final class CommandService {
   }
 
   /** Returns the result of a command without effect, or null if a change was proposed. */
-  private @Nullable CommandResult executeCommand(long requestId, Command command) {
+  private @Nullable CommandResult executeCommand(
+      long requestId, Command command, @Nullable Actor actor) {
+    if (actor != null) {
+      accounts.checkActor(actor);
+    }
     if (command instanceof Command.StoreSegment store) {
       checkSpace(/* withBlob= */ true);
       storeSegment(requestId, store);
@@ -258,12 +275,17 @@ public final class CommandService {
     Clip clip = change.clip();
     if (change.record() == null
         && change.access() == null
+        && change.accounts().isEmpty()
+        && (actor == null || !AuditNotes.isAlwaysRecorded(command, clip))
         && (clip == null || clip.equals(state.getCatalogue().findClip(clip.name())))) {
       // Thousands of fans may ask for the same replay; only the first request writes to the log.
       return new CommandResult(Status.OK, clip == null ? "" : clip.name());
     }
     checkSpace(/* withBlob= */ false);
-    proposeChange(change);
+    proposeChange(
+        actor == null
+            ? change
+            : change.withAudit(AuditNotes.describeCommand(actor, command, clip)));
     return null;
   }
 

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandRequest;
@@ -36,6 +37,7 @@ final class CommandSubmitter {
   private static final class Submission {
     final long sequence;
     final Command command;
+    final @Nullable Actor actor;
     final Consumer<CommandResult> callback;
     final long deadlineUs;
     int sentTerm = NO_TERM;
@@ -43,9 +45,15 @@ final class CommandSubmitter {
     @Nullable CommandResult result;
     int resultLogIndex;
 
-    Submission(long sequence, Command command, Consumer<CommandResult> callback, long deadlineUs) {
+    Submission(
+        long sequence,
+        Command command,
+        @Nullable Actor actor,
+        Consumer<CommandResult> callback,
+        long deadlineUs) {
       this.sequence = sequence;
       this.command = command;
+      this.actor = actor;
       this.callback = callback;
       this.deadlineUs = deadlineUs;
     }
@@ -73,7 +81,8 @@ final class CommandSubmitter {
     this.localLeader = localLeader;
   }
 
-  void submitCommand(long requestId, Command command, Consumer<CommandResult> callback) {
+  void submitCommand(
+      long requestId, Command command, @Nullable Actor actor, Consumer<CommandResult> callback) {
     if (submissions.size() >= MAX_PENDING_COUNT) {
       callback.accept(
           new CommandResult(
@@ -81,7 +90,8 @@ final class CommandSubmitter {
     } else {
       submissions.put(
           requestId,
-          new Submission(nextSequence++, command, callback, context.getNowUs() + TIMEOUT_US));
+          new Submission(
+              nextSequence++, command, actor, callback, context.getNowUs() + TIMEOUT_US));
     }
   }
 
@@ -143,7 +153,8 @@ final class CommandSubmitter {
             sessionId,
             submission.sequence,
             oldestSequence,
-            submission.command);
+            submission.command,
+            submission.actor);
     if (leaderId == context.getConfig().replicaId()) {
       localLeader.accept(request);
     } else {

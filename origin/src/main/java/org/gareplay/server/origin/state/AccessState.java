@@ -27,7 +27,7 @@ import org.gareplay.server.origin.entry.MatchEntry;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.jspecify.annotations.Nullable;
 
-/** The committed content keys and revocations of the match. */
+/** The committed content keys, revocations and accounts of the match. */
 public final class AccessState {
   private static final long NO_EXPIRY = Long.MAX_VALUE;
 
@@ -43,6 +43,7 @@ public final class AccessState {
   /** What this replica carries from earlier matches, and the log does not hold yet. */
   private final Set<Integer> carriedPhoneIds = new LinkedHashSet<>();
 
+  private final AccountState accounts = new AccountState();
   private boolean rotationCarried;
   private int revocationCount;
   private int releasedEpoch;
@@ -66,6 +67,7 @@ public final class AccessState {
       rotationCarried = false;
       markKeyExposed(entry.timeMs());
     }
+    entry.change().accounts().forEach(accounts::applyAccount);
     AccessChange change = entry.change().access();
     if (change == null) {
       return;
@@ -133,6 +135,11 @@ public final class AccessState {
   public void setCarriedAccess(CarriedAccess carried) {
     carriedPhoneIds.addAll(carried.seasonPhoneIds());
     rotationCarried = carried.keyRetired();
+    accounts.setCarriedAccounts(carried.accounts());
+  }
+
+  public AccountState getAccounts() {
+    return accounts;
   }
 
   /** Returns the live set of the carried revocations that are still to be logged. */
@@ -140,7 +147,7 @@ public final class AccessState {
     return carriedPhoneIds;
   }
 
-  boolean isRotationCarried() {
+  public boolean isRotationCarried() {
     return rotationCarried;
   }
 
@@ -150,7 +157,9 @@ public final class AccessState {
   }
 
   public boolean hasCarriedAccess() {
-    return rotationCarried || !carriedPhoneIds.isEmpty();
+    return rotationCarried
+        || !carriedPhoneIds.isEmpty()
+        || !accounts.getCarriedAccounts().isEmpty();
   }
 
   private void markKeyExposed(long timeMs) {

@@ -172,6 +172,19 @@ public final class Catalogue {
     return listClips(filter, Integer.MAX_VALUE, Integer.MAX_VALUE).clips;
   }
 
+  /** Like {@link #listClips(Predicate)}, but tests and returns each angle of a moment by itself. */
+  public List<Clip> listAngles(Predicate<Clip> filter) {
+    List<Clip> matches = new ArrayList<>();
+    for (int index = clips.size() - 1; index >= 0; index--) {
+      for (Clip angle : clips.get(index).listAngles()) {
+        if (filter.test(angle)) {
+          matches.add(angle);
+        }
+      }
+    }
+    return matches;
+  }
+
   /** Returns up to {@code limit} matching clips that precede the cursor {@code before}. */
   public Page listClips(Predicate<Clip> filter, int before, int limit) {
     List<Clip> matches = new ArrayList<>();

@@ -52,6 +52,8 @@ public final class MatchState {
   private final StreamHistory streamHistory = new StreamHistory();
   private final ClockJumps clockJumps = new ClockJumps();
   private final DropDetector drops = new DropDetector(streamHistory, clockJumps);
+  private final WallClockHistory wallClockHistory = new WallClockHistory();
+  private final AuditLog auditLog = new AuditLog();
   private final AccessState access = new AccessState();
   private final Recordings recordings;
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
@@ -82,6 +84,8 @@ public final class MatchState {
     clockJumps.applyEntry(logIndex, lastEntryTimeMs, lastWallOffsetMs, entry);
     lastEntryTimeMs = Math.max(lastEntryTimeMs, entry.timeMs());
     lastWallOffsetMs = entry.wallOffsetMs();
+    wallClockHistory.applyEntry(entry);
+    auditLog.applyEntry(entry);
     Change change = entry.change();
     SignedRecord record = change.record();
     if (record != null) {
@@ -297,6 +301,14 @@ public final class MatchState {
           CommandResult.Status.NOT_FOUND, "stream \"" + name + "\" does not exist");
     }
     return entry;
+  }
+
+  public WallClockHistory getWallClockHistory() {
+    return wallClockHistory;
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
   }
 
   public Catalogue getCatalogue() {

@@ -14,7 +14,7 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.jspecify.annotations.Nullable;
 
-/** Locates the saved segments of one stream or upload in the log, in 32 bytes per segment. */
+/** Locates the saved segments of one stream or upload in the log, in 40 bytes per segment. */
 public final class SegmentIndex {
   private int[] numbers = new int[4];
   private int[] logIndexes = new int[4];
@@ -25,6 +25,9 @@ public final class SegmentIndex {
 
   /** The end of each segment on the stream's timeline, which counts only saved video. */
   private long[] endsMs = new long[4];
+
+  /** The match time at the end of each capture, raised where needed to be ascending. */
+  private long[] captureTimesMs = new long[4];
 
   private final BitSet keyFrames = new BitSet();
   private final NavigableMap<Integer, StreamFormat> formatsByFirstIndex = new TreeMap<>();
@@ -42,6 +45,7 @@ public final class SegmentIndex {
       tokens = Arrays.copyOf(tokens, 2 * count);
       deadlinesMs = Arrays.copyOf(deadlinesMs, 2 * count);
       endsMs = Arrays.copyOf(endsMs, 2 * count);
+      captureTimesMs = Arrays.copyOf(captureTimesMs, 2 * count);
     }
     if (latest == null || !latest.format().equals(segment.format())) {
       formatsByFirstIndex.put(count, segment.format());
@@ -56,6 +60,8 @@ public final class SegmentIndex {
     }
     keyFrames.set(count, segment.keyFrame());
     endsMs[count] = getStartMs(count) + segment.durationMs();
+    captureTimesMs[count] =
+        Math.max(segment.capturedAtMs(), count == 0 ? 0 : captureTimesMs[count - 1] + 1);
     numbers[count] = segment.slot().number();
     logIndexes[count] = logIndex;
     tokens[count++] = token;
@@ -104,6 +110,16 @@ public final class SegmentIndex {
   int findPosition(long positionMs) {
     int index = Arrays.binarySearch(endsMs, 0, count, positionMs);
     return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  long getCapturedAtMs(int index) {
+    return captureTimesMs[Objects.checkIndex(index, count)];
+  }
+
+  /** Returns how many segments' captures ended before the match time {@code timeMs}. */
+  int countCapturedBefore(long timeMs) {
+    int index = Arrays.binarySearch(captureTimesMs, 0, count, timeMs);
+    return index >= 0 ? index : -index - 1;
   }
 
   /** Returns the last index up to {@code index} that has a key frame, or -1. */
