@@ -59,6 +59,13 @@
     </dependency>
     <dependency>
       <groupId>org.gareplay</groupId>
+      <artifactId>gareplay-origin</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.gareplay</groupId>
       <artifactId>gareplay-server-common</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

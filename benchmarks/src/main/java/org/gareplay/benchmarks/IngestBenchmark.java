@@ -81,7 +81,7 @@ public final class IngestBenchmark {
     }
   }
 
-  private static List<CaptureChunk> createGroupOfPictures(StreamFormat format) {
+  static List<CaptureChunk> createGroupOfPictures(StreamFormat format) {
     SplittableRandom random = new SplittableRandom(1);
     List<CaptureChunk> chunks = new ArrayList<>();
     while (chunks.size() < format.getSegmentsPerGop()) {

@@ -1,6 +1,5 @@
 package org.gareplay.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -9,7 +8,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.transport.Json;
 import org.jspecify.annotations.Nullable;
@@ -107,19 +105,8 @@ final class ClipCommand {
               description = "all (default), published, pending, ended or withdrawn.")
           String state)
       throws IOException {
-    OriginApiClient client = api.connect();
-    for (int before = Integer.MAX_VALUE; before > 0; ) {
-      JsonNode page =
-          client.sendRequest(
-              "GET",
-              "clips?limit=500&before="
-                  + before
-                  + "&state="
-                  + URLEncoder.encode(state, StandardCharsets.UTF_8),
-              null);
-      page.path("clips").forEach(api::printJson);
-      before = page.path("next_before").asInt(0);
-    }
+    api.printPages(
+        "clips?state=" + URLEncoder.encode(state, StandardCharsets.UTF_8) + "&", "clips");
   }
 
   @Command(name = "rename", description = "Change the title that fans see. The name stays.")

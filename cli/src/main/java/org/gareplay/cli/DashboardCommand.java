@@ -13,7 +13,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "dashboard",
-    description = "Serve the operator dashboard; sign in with the admin token.")
+    description = "Serve the operator dashboard; sign in with an operator's token.")
 final class DashboardCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DeploymentOptions deployment;
