@@ -80,6 +80,7 @@ class DashboardActionTest extends DashboardFixture {
     page.click("#preview button:text-is('Approve')");
     assertThat(page.locator("#preview")).isHidden();
     assertThat(page.locator("#published-clips b")).hasText(title);
+    page.onDialog(Dialog::accept);
     page.click("#published-clips button:text-is('Withdraw')");
     assertThat(page.locator("#published-clips li, #pending-clips li")).hasCount(0);
   }
@@ -114,6 +115,7 @@ class DashboardActionTest extends DashboardFixture {
   void resumeDoesNotReviveAWithdrawnCamera() throws IOException {
     String name = startApprovedCamera();
 
+    page.onDialog(Dialog::accept);
     page.click("#published-clips button:text-is('Withdraw')");
     assertThat(page.locator("#streams b")).hasCount(0);
     assertThatThrownBy(() -> requestApi("POST", "streams/" + name + "/resume"))
@@ -212,6 +214,7 @@ class DashboardActionTest extends DashboardFixture {
   void secondClickDoesNotApplyToTheNextClip(
       Clip.State state, String label, String nextTitle, int clickCount) throws IOException {
     openWithClips(state);
+    page.onDialog(Dialog::accept);
     clickTwice(
         "#" + state.name().toLowerCase(Locale.ROOT) + "-clips", label, nextTitle, clickCount);
     assertThat(listClipNames("published")).containsExactly("a");
@@ -231,6 +234,7 @@ class DashboardActionTest extends DashboardFixture {
   @Test
   void clipThatArrivesJustBeforeTheClickIsNotWithdrawn() throws IOException {
     openWithClips(Clip.State.PUBLISHED);
+    page.onDialog(Dialog::accept);
     page.locator("#published-clips li:has(b:text-is('b')) button:text-is('Withdraw')").hover();
     uploadClip("late", "late", Clip.State.PUBLISHED);
     assertThat(page.locator("#published-clips li")).hasCount(3);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
@@ -109,6 +110,7 @@ class ReplayEditorTest extends DashboardFixture {
     publishReplay("first");
     page.click("text=Edit replay");
     publishReplay("second");
+    page.onDialog(Dialog::accept);
     page.click("#published-clips li:has-text('first') button:text-is('Withdraw')");
     page.click("text=Edit replay");
     publishReplay("third");

@@ -4,7 +4,9 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.BadGatewayResponse;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.ServiceUnavailableResponse;
+import io.javalin.http.UnauthorizedResponse;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.gareplay.server.origin.entry.Account;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.Failures;
 import org.gareplay.server.transport.HttpService;
@@ -37,6 +40,8 @@ import org.slf4j.LoggerFactory;
 public final class DashboardServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(DashboardServer.class);
   private static final String ORIGIN_PREFIX = "/api/origin/";
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final String SESSION_ATTRIBUTE = "session";
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src 'self' blob:; media-src blob:; base-uri 'none';"
           + " form-action 'none'; frame-ancestors 'none'";
@@ -48,11 +53,11 @@ public final class DashboardServer implements AutoCloseable {
 
   private final StatusClient statusClient;
   private final HttpClient originClient;
-  private final String adminToken;
+  private final SessionVerifier sessions;
   private final HttpService http;
   private final @Nullable EmulatedVenue emulatedVenue;
   private final DashboardModel model;
-  private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
+  private final ScheduledExecutorService poller = Executors.newScheduledThreadPool(2);
   private volatile DashboardModel.@Nullable State state;
   private volatile long polledAtNs;
 
@@ -63,7 +68,7 @@ public final class DashboardServer implements AutoCloseable {
     model = new DashboardModel(System.currentTimeMillis(), venue.tower());
     statusClient = new StatusClient(venue, keys);
     originClient = keys.createHttpClient();
-    adminToken = keys.readToken(Role.ADMIN);
+    sessions = new SessionVerifier(keys.readToken(Role.ADMIN), originClient, this::selectReplica);
     http =
         new HttpService(
             address,
@@ -84,13 +89,16 @@ public final class DashboardServer implements AutoCloseable {
             context
                 .header("Content-Security-Policy", CONTENT_SECURITY_POLICY)
                 .header("Cache-Control", "no-store"));
-    app.before("/api/*", context -> HttpService.requireToken(context, Role.ADMIN, adminToken));
+    app.before("/api/*", this::authenticateRequest);
+    app.get("/api/session", context -> context.json(getSession(context)));
     app.get("/api/venue", context -> context.json(venue));
     app.get("/api/state", context -> context.json(getState()));
     app.get(ORIGIN_PREFIX + "*", this::forwardRequest);
     app.post(ORIGIN_PREFIX + "*", this::forwardRequest);
     app.put(ORIGIN_PREFIX + "*", this::forwardRequest);
+    app.delete(ORIGIN_PREFIX + "*", this::forwardRequest);
     if (emulatedVenue != null) {
+      app.before("/api/emulation/*", DashboardServer::requireAdmin);
       for (EmulatedVenue.Action action : EmulatedVenue.Action.values()) {
         app.post(
             "/api/emulation/" + action.name().toLowerCase(Locale.ROOT),
@@ -107,6 +115,7 @@ public final class DashboardServer implements AutoCloseable {
     DashboardServer server = new DashboardServer(address, venue, keys, emulatedVenue);
     server.http.start();
     server.poller.scheduleWithFixedDelay(server::pollStatus, 0, 1, TimeUnit.SECONDS);
+    server.poller.scheduleWithFixedDelay(server::refreshSessions, 1, 1, TimeUnit.SECONDS);
     return server;
   }
 
@@ -118,6 +127,38 @@ public final class DashboardServer implements AutoCloseable {
   public void close() {
     poller.shutdownNow();
     http.close();
+  }
+
+  private void authenticateRequest(Context context) throws InterruptedException {
+    try {
+      context.attribute(SESSION_ATTRIBUTE, sessions.verifyToken(readToken(context)));
+    } catch (UnauthorizedResponse e) {
+      context.header("WWW-Authenticate", "Bearer");
+      throw e;
+    }
+  }
+
+  private static String readToken(Context context) {
+    String header = Objects.requireNonNullElse(context.header("Authorization"), "");
+    return header.startsWith(BEARER_PREFIX) ? header.substring(BEARER_PREFIX.length()) : "";
+  }
+
+  private static SessionVerifier.Session getSession(Context context) {
+    return Objects.requireNonNull(context.attribute(SESSION_ATTRIBUTE));
+  }
+
+  private static void requireAdmin(Context context) {
+    if (!getSession(context).role().equals(Account.Role.ADMIN.getLabel())) {
+      throw new ForbiddenResponse("this request needs the role admin");
+    }
+  }
+
+  private void refreshSessions() {
+    try {
+      sessions.refreshSessions();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void pollStatus() {
@@ -167,6 +208,7 @@ public final class DashboardServer implements AutoCloseable {
         .url();
   }
 
+  /** Sends the operator's own token, so that the origin checks the role and records the name. */
   private void forwardRequest(Context context) throws InterruptedException {
     String query = context.queryString() == null ? "" : "?" + context.queryString();
     try {
@@ -179,7 +221,7 @@ public final class DashboardServer implements AutoCloseable {
       HttpRequest request =
           HttpRequest.newBuilder(target)
               .timeout(Duration.ofSeconds(30))
-              .header("Authorization", "Bearer " + adminToken)
+              .header("Authorization", BEARER_PREFIX + readToken(context))
               .header("Content-Type", "application/json")
               .method(
                   context.method().name(),

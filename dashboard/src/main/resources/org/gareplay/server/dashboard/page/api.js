@@ -1,4 +1,4 @@
-const TOKEN_KEY = 'gareplay-admin-token';
+const TOKEN_KEY = 'gareplay-token';
 
 /** The dashboard's server waits up to 30 s for the origin. */
 const ACTION_TIMEOUT_MS = 40000;

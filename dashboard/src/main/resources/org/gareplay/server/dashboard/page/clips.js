@@ -1,8 +1,10 @@
 import { fetchJson, fetchObjectUrl, sendRequest } from './api.js';
 import { renderGuarded } from './click-guard.js';
 import { createButton, createDescription, createElement, formatLength, getElement, updateList } from './elements.js';
+import { formatAngleCount } from './moments.js';
 import { closePreview, showPreview } from './preview.js';
 import { createRenameButton } from './rename.js';
+import { restrictToRole } from './session.js';
 
 const PAGE_SIZE = 20;
 
@@ -46,23 +48,32 @@ function createThumbnail(clipPath, kind, openPreview) {
 function describeClip(clip) {
   const details = [KIND_LABELS[clip.kind] ?? clip.kind.replace('_', ' ')];
   if (clip.rank === 'pinned') details.unshift('pinned');
+  if (clip.moment) details.push(formatAngleCount(clip.moment));
   if (clip.duration_ms > 0) details.push(formatLength(clip.duration_ms));
   if ('phone_id' in clip) details.push(`phone ${clip.phone_id}`);
   if (clip.hidden) details.push('hidden while its camera is stopped');
   return createDescription(clip.title || clip.name, details.join(' · '));
 }
 
+function describeWithdrawal({ kind, moment }) {
+  if (moment) return `with its ${formatAngleCount(moment)}`;
+  return kind === 'fan_feed' ? 'with its replays' : 'from all fans';
+}
+
 function createClipRow(clip) {
   const path = `origin/clips/${encodeURIComponent(clip.name)}`;
-  const createAction = (label, action, className) => createButton(label, () => sendRequest('POST', `${path}/${action}`).finally(closePreview), className);
+  const sendAction = (action) => sendRequest('POST', `${path}/${action}`).finally(closePreview);
+  const createAction = (label, action, className) => createButton(label, () => sendAction(action), className);
+  const withdrawClip = () => confirm(`Withdraw "${clip.title || clip.name}" ${describeWithdrawal(clip)}? This cannot be undone.`) && sendAction('withdraw');
   const createDecisions = () =>
-    clip.state === 'pending' ? [createAction('Approve', 'approve', 'primary'), createAction('Reject', 'withdraw')] : [createAction('Withdraw', 'withdraw')];
+    (clip.state === 'pending' ? [createAction('Approve', 'approve', 'primary'), createAction('Reject', 'withdraw')] : [createButton('Withdraw', withdrawClip)])
+      .map((button) => restrictToRole('moderator', button));
   const thumbnail = createThumbnail(path, clip.kind, () => showPreview(path, clip, describeClip(clip), createDecisions()));
   const edits =
     clip.state === 'pending' || clip.kind === 'fan_feed'
       ? []
       : [clip.rank === 'pinned' ? createAction('Unpin', 'unpin') : createAction('Pin', 'pin'), createRenameButton(path, clip.title)];
-  return createElement('li', 'row', thumbnail, describeClip(clip), createElement('span', 'buttons', ...edits, ...createDecisions()));
+  return createElement('li', 'row', thumbnail, describeClip(clip), createElement('span', 'buttons', ...edits.map((button) => restrictToRole('editor', button)), ...createDecisions()));
 }
 
 /** Under the pointer, the rows that are shown keep their order and new ones follow them. */

@@ -3,9 +3,13 @@ import { createCharts } from './charts.js';
 import { renderGuarded } from './click-guard.js';
 import { updatePendingClips, updatePublishedClips } from './clips.js';
 import { bindAction, createDescription, createElement, getElement, updateList } from './elements.js';
+import './moments.js';
+import { updateOperators } from './operators.js';
 import { describeCoverage, describeDegradation, formatShare, getOutcomeShare } from './outcomes.js';
 import { drawBlocks, drawSeats } from './seat-map.js';
-import { getStreamTitle, updateStreams } from './streams.js';
+import { fetchSession, showSession } from './session.js';
+import { getStreamTitle, insertStreamTitles } from './stream-titles.js';
+import { updateStreams } from './streams.js';
 import './tickets.js';
 
 const POLL_INTERVAL_MS = 1000;
@@ -80,7 +84,7 @@ function showServers({ origins, edges, emulation }) {
 function showHealth(state, problems, outages, notices = []) {
   const rows = problems.map((text) => ({ text, className: outages.includes(text) ? 'skipped' : 'key_only' }));
   rows.push(...notices.map((text) => ({ text, className: 'neutral' })));
-  updateList(getElement('problems'), rows, ({ text, className }) => createElement('li', className, text));
+  updateList(getElement('problems'), rows.map((row) => ({ ...row, text: insertStreamTitles(row.text) })), ({ text, className }) => createElement('li', className, text));
   const [textContent, color] = HEALTH_BADGES[state];
   Object.assign(getElement('health'), { className: `badge ${color}`, textContent });
 }
@@ -103,7 +107,8 @@ function showState(state) {
   setSignedIn(true);
   main.classList.remove('stale');
   showFigures(state);
-  updateList(getElement('stream-health'), state.health.streams.map((stream) => ({ ...stream, title: getStreamTitle(stream.name) })), createStreamHealthRow);
+  const streams = state.health.streams.toSorted((first, second) => (first.state === 'ENDED') - (second.state === 'ENDED'));
+  updateList(getElement('stream-health'), streams.map((stream) => ({ ...stream, title: getStreamTitle(stream.name) })), createStreamHealthRow);
   showServers(state);
   drawCharts ??= createCharts(state.emulation !== null);
   drawCharts(state.samples);
@@ -126,11 +131,14 @@ function showFailure(error) {
 
 async function updatePage() {
   try {
-    const state = await fetchJson('state');
+    const [state, session] = await Promise.all([fetchJson('state'), fetchSession()]);
     // A restarted server may have read another venue file.
     if (state.started_at_ms !== venueStartedAtMs) venue = await fetchJson('venue');
     venueStartedAtMs = state.started_at_ms;
-    renderGuarded(() => showState(state));
+    renderGuarded(() => {
+      showSession(session);
+      showState(state);
+    });
   } catch (error) {
     renderGuarded(() => showFailure(error));
   }
@@ -184,7 +192,7 @@ for (const button of document.querySelectorAll('#emulation button')) {
 pollForever(updatePage);
 // A separate loop, so that a stalled origin does not stop the charts.
 pollForever(async () => {
-  contentProblems = await Promise.all([updateStreams(), updatePendingClips(), updatePublishedClips()]).then(
+  contentProblems = await Promise.all([updateStreams(), updatePendingClips(), updatePublishedClips(), updateOperators()]).then(
     () => [],
     (error) => (error instanceof UnauthorizedError ? [] : [`streams and clips are not current: ${error.message}`]),
   );

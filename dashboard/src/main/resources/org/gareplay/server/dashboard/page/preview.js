@@ -1,5 +1,6 @@
 import { sendRequest } from './api.js';
-import { getElement, setVideoSource, waitForEvent } from './elements.js';
+import { createElement, getElement, setVideoSource, waitForEvent } from './elements.js';
+import { getStreamTitle } from './stream-titles.js';
 
 /** A fan's phone sends a piece every second or two, so a longer gap means that it has stalled. */
 const MAX_FEED_AGE_MS = 5000;
@@ -7,21 +8,57 @@ const FEED_RETRY_MS = 1000;
 
 const preview = getElement('preview');
 const video = preview.querySelector('video');
+const angleButtons = getElement('preview-angles');
 const statusLine = getElement('preview-status');
 
 /** Aborted when the dialog closes, so that a slow download cannot appear under another clip's buttons. */
 let controller = new AbortController();
 
-async function playClip(path, { in_ms: inMs }, signal) {
-  const blob = await (await sendRequest('GET', `${path}/preview?trim_end=true`)).blob();
+/** Plays a clip, or the angle of a moment that `query` selects, from `offsetMs` after its in point. */
+async function playClip(path, query, inMs, offsetMs, signal) {
+  const blob = await (await sendRequest('GET', `${path}/preview?trim_end=true${query}`)).blob();
   if (signal.aborted) return;
   statusLine.textContent = '';
   // The file ends at the out point, but starts at the key frame before the in point.
-  // Browsers paint that frame before they seek.
-  video.style.opacity = inMs > 0 ? '0' : '';
-  video.addEventListener('seeked', () => (video.style.opacity = ''), { signal });
-  setVideoSource(video, blob, `#t=${inMs / 1000}`);
-  video.addEventListener('seeking', () => Math.round(1000 * video.currentTime) < inMs && (video.currentTime = inMs / 1000), { signal });
+  // Browsers paint that frame before they seek, and return to it for a second play.
+  const isBeforeInPoint = () => Math.round(1000 * video.currentTime) < inMs;
+  const seekInPoint = () => (video.currentTime = inMs / 1000);
+  video.style.opacity = inMs + offsetMs > 0 ? '0' : '';
+  setVideoSource(video, blob, `#t=${(inMs + offsetMs) / 1000}`);
+  video.addEventListener('seeked', () => isBeforeInPoint() || (video.style.opacity = ''), { signal });
+  video.addEventListener('ended', () => inMs > 0 && seekInPoint(), { signal });
+  video.addEventListener('seeking', () => {
+    if (!isBeforeInPoint()) return;
+    video.style.opacity = '0';
+    seekInPoint();
+  }, { signal });
+}
+
+/** Ends the previous playback, and shows the next one's failure. */
+function startPlayback(play) {
+  controller.abort();
+  controller = new AbortController();
+  const { signal } = controller;
+  statusLine.textContent = 'Loading…';
+  play(signal).catch((error) => signal.aborted || (statusLine.textContent = `No preview: ${error.message}`));
+}
+
+/** Offers a button for each angle, which continues at the same instant. */
+function playMoment(path, { angles }) {
+  let shownAngle;
+  const selectAngle = (angle) => {
+    const positionMs = shownAngle ? shownAngle.start_ms + 1000 * video.currentTime - shownAngle.in_ms : 0;
+    const offsetMs = Math.min(Math.max(0, positionMs - angle.start_ms), angle.duration_ms - 1);
+    [...angleButtons.children].forEach((button, index) => (button.ariaPressed = String(index === angle.angle)));
+    video.pause();
+    startPlayback(async (signal) => {
+      await playClip(path, `&angle=${angle.angle}`, angle.in_ms, offsetMs, signal);
+      if (!signal.aborted) shownAngle = angle;
+    });
+  };
+  const createAngleButton = (angle) => Object.assign(createElement('button', '', getStreamTitle(angle.stream)), { onclick: () => selectAngle(angle) });
+  angleButtons.replaceChildren(...angles.map(createAngleButton));
+  selectAngle(angles[0]);
 }
 
 /** Plays a camera's latest seconds again and again, which follows it with that delay. */
@@ -48,16 +85,15 @@ async function playFeed(path, approveButton, signal) {
 
 /** Plays `clip` in a dialog. `buttons` act on that clip, and close the dialog. */
 export function showPreview(path, clip, description, buttons) {
-  controller = new AbortController();
-  const { signal } = controller;
   const live = clip.kind === 'fan_feed';
   video.controls = !live;
   video.style.opacity = '';
-  statusLine.textContent = 'Loading…';
+  angleButtons.replaceChildren();
   getElement('preview-details').replaceChildren(description, ...buttons);
   preview.showModal();
-  if (live) playFeed(path, Object.assign(buttons.find((button) => button.matches('.primary')) ?? {}, { disabled: true }), signal);
-  else playClip(path, clip, signal).catch((error) => signal.aborted || (statusLine.textContent = `No preview: ${error.message}`));
+  if (live) startPlayback((signal) => playFeed(path, Object.assign(buttons.find((button) => button.matches('.primary')) ?? {}, { disabled: true }), signal));
+  else if (clip.moment) playMoment(path, clip.moment);
+  else startPlayback((signal) => playClip(path, '', clip.in_ms, 0, signal));
 }
 
 export const closePreview = () => preview.close();

@@ -4,16 +4,15 @@ import { describePublication } from './clips.js';
 import { openEditor } from './editor.js';
 import { createButton, createDescription, createElement, getElement, updateList } from './elements.js';
 import { createRenameButton } from './rename.js';
+import { restrictToRole } from './session.js';
+import { storeStreamTitles } from './stream-titles.js';
 
-let titlesByName = new Map();
-
-/** Returns the title that fans see, or the name while the origin has not told it. */
-export const getStreamTitle = (name) => titlesByName.get(name) ?? name;
-
-function createStreamRow({ name, title, stopped, ended, names }) {
+/** `names` are the ranked streams, and `previousName` is the one that the row's arrow overtakes. */
+function createStreamRow({ name, title, stopped, ended, names, previousName }) {
   const path = `origin/streams/${encodeURIComponent(name)}`;
   const rank = names.indexOf(name);
-  const raiseButton = createButton('↑', () => sendRequest('PUT', 'origin/streams/order', { names: names.toSpliced(rank - 1, 2, name, names[rank - 1]) }));
+  const raiseRank = () => sendRequest('PUT', 'origin/streams/order', { names: names.toSpliced(rank, 1).toSpliced(names.indexOf(previousName), 0, name) });
+  const raiseButton = restrictToRole('editor', createButton('↑', raiseRank));
   const cutReplay = async () => describePublication(await (await sendRequest('POST', 'origin/clips', { stream: name, last_seconds: 10 })).json());
   const states = [rank < 0 ? 'Not listed for fans' : `Rank ${rank + 1}`, stopped && 'stopped', ended && 'ended', !stopped && !ended && 'enabled'].filter(Boolean);
   // Resuming a camera that has ended brings back only its replays.
@@ -28,16 +27,19 @@ function createStreamRow({ name, title, stopped, ended, names }) {
     'li',
     'row',
     createDescription(title, [...states, ...(title === name ? [] : [name])].join(' · ')),
-    Object.assign(raiseButton, { disabled: rank <= 0, ariaLabel: `Rank ${title} higher` }),
-    createElement('span', 'buttons actions', ...buttons),
+    Object.assign(raiseButton, { disabled: previousName === undefined, ariaLabel: `Rank ${title} higher` }),
+    restrictToRole('editor', createElement('span', 'buttons actions', ...buttons)),
   );
 }
 
-/** Reloads the cameras from the origin. */
+/** Reloads the cameras from the origin. Ended ones follow the others, whatever their ranks. */
 export async function updateStreams() {
   const { streams, archived } = await fetchJson('origin/streams');
   const names = streams.map(({ name }) => name);
-  const rows = [...streams, ...archived].map(({ name, title, stopped, ended }) => ({ name, title, stopped, ended, names }));
-  titlesByName = new Map(rows.map(({ name, title }) => [name, title]));
+  const findPreviousName = (name, ended) => streams.slice(0, Math.max(0, names.indexOf(name))).findLast((other) => ended || !other.ended)?.name;
+  const rows = [...streams.toSorted((first, second) => first.ended - second.ended), ...archived].map(({ name, title, stopped, ended }) => (
+    { name, title, stopped, ended, names, previousName: findPreviousName(name, ended) }
+  ));
+  storeStreamTitles(rows);
   renderGuarded(() => updateList(getElement('streams'), rows, createStreamRow));
 }
