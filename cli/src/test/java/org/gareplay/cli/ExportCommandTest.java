@@ -130,6 +130,26 @@ class ExportCommandTest {
                     .isCloseTo(outMs - inMs, within(1.1)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"280, 940, 8, 28", "333, 701, 10, 22", "0, 90, 0, 3", "2310, 2320, 69, 70"})
+  void shouldKeepAConstantFrameRateBetweenAnyPoints(
+      int inMs, int outMs, int firstFrame, int endFrame) throws Exception {
+    Path file = outputDirectory.resolve("trimmed.mp4");
+    deployment.runCommand(
+        "clip", "cut", "--name=from-" + inMs, "--in-ms=" + inMs, "--out-ms=" + outMs);
+    deployment.runCommand("export", "--clip=from-" + inMs, file.toString());
+    Path match = outputDirectory.resolve("match.mp4");
+    deployment.runCommand("export", match.toString());
+
+    assertThat(
+            runProgram(
+                "ffprobe -v error -select_streams v -of csv=p=0"
+                    + " -show_entries stream=r_frame_rate,avg_frame_rate,start_pts",
+                file))
+        .isEqualToIgnoringNewLines("30/1,30/1,0");
+    assertThat(hashFrames(file)).isEqualTo(hashFrames(match).subList(firstFrame, endFrame));
+  }
+
   /** Segment 7 is the third of the second group of pictures, so the next two depend on it. */
   @ParameterizedTest
   @CsvSource({"0, 5", "7, 10", "14, 15"})

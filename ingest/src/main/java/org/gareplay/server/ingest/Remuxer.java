@@ -22,16 +22,13 @@ public final class Remuxer {
   /** The video track's sample entry precedes the first large table. */
   private static final int HEADER_BYTES = 2048;
 
-  /** Points are whole milliseconds, so a frame that overlaps a range by less is outside it. */
-  private static final double ROUNDING_SECONDS = 0.0009;
-
   /** Produces fragmented MP4. */
   public interface Source {
     void writeVideo(OutputStream output) throws IOException;
   }
 
   /**
-   * The part of a source to show. An edit list hides the frames from the key frame to its start.
+   * The part of a source to show. An edit list hides the rest of the frames that it needs.
    */
   public record Range(long inMs, long outMs) {}
 
@@ -57,18 +54,16 @@ public final class Remuxer {
       if (checksumCount.join() > 1) {
         declareInBandParameterSets(file);
       }
+      if (range != null) {
+        EditList.trimTracks(file, range.outMs() - range.inMs());
+      }
     }
   }
 
-  /** ffmpeg copies only whole frames, so the frames that span either point are shortened. */
   private static List<String> buildTrimArguments(Range range) {
     double seconds = (range.outMs() - range.inMs()) / 1000.0;
     return formatArguments(
-        "-itsoffset %1$dms -i pipe:0 -t %3$f"
-            + " -bsf:v setts=duration='if(gte((TS+DURATION)*TB,%3$f),%2$f/TB-max(0,TS),DURATION)'"
-            + ":ts='if(lt(TS*TB,%4$f)*gte((TS+DURATION)*TB,%4$f),0,TS)'"
-            + " -bsf:a setts=duration='if(gte((TS+DURATION)*TB,%3$f),%2$f/TB-TS,DURATION)'",
-        -range.inMs(), seconds, seconds - ROUNDING_SECONDS, ROUNDING_SECONDS);
+        "-itsoffset %dms -i pipe:0 -t %f", -range.inMs(), seconds - EditList.ROUNDING_SECONDS);
   }
 
   /** A line has the stream, two timestamps, the duration, the size and the checksum. */
