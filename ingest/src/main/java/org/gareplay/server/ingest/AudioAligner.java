@@ -43,7 +43,7 @@ final class AudioAligner {
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record Block(long timestampUs, long arrivalUs, byte[] samples) {}
 
-  private final boolean live;
+  private boolean live;
   private final long minTimeoutUs;
   private final long baseTimeoutUs;
   private @Nullable FragmentTracker fragments;
@@ -64,6 +64,8 @@ final class AudioAligner {
   private long extraTimeoutUs;
   private long writtenBytes;
   private boolean started;
+  private long discardedBytes;
+  private long longestDiscardBytes;
 
   /** Output time at which the source's last written block ended. */
   private long soundEndUs;
@@ -83,6 +85,11 @@ final class AudioAligner {
     this.live = live;
     this.minTimeoutUs = minTimeoutUs;
     baseTimeoutUs = maxTimeoutUs;
+  }
+
+  /** Declares that a wait for audio delays nobody, so that only the largest skew ends it. */
+  void expectRecording() {
+    live = false;
   }
 
   /** Declares an audio track, whose packets are {@code batched} or else one frame each. */
@@ -112,7 +119,7 @@ final class AudioAligner {
       pending.add(new Block(nextTimestampUs, videoEndUs, Arrays.copyOfRange(samples, start, end)));
       nextTimestampUs += convertToUs(end - start);
       if (pending.size() > maxPendingCount) {
-        pending.remove();
+        discardBlocks(1);
       }
     }
     if (started && videoEndUs - latestArrivalUs < baseTimeoutUs) {
@@ -178,14 +185,15 @@ final class AudioAligner {
         detachedOffsetUs = Math.max(soundEndUs, endUs - 2 * maxTimeoutUs) - block.timestampUs();
         writePendingBlocks(video, output);
       } else if (blockUs < getWrittenUs()) {
-        pending.remove();
+        discardBlocks(1);
       } else {
         break;
       }
     }
     long lagUs = maxTimeoutUs + MAX_SKEW_US;
     if (fragments != null) {
-      lagUs = pending.isEmpty() ? fragments.getSoundDelayUs() + extraTimeoutUs : lagUs;
+      long marginUs = live ? extraTimeoutUs : MAX_SKEW_US;
+      lagUs = pending.isEmpty() ? fragments.getSoundDelayUs() + marginUs : lagUs;
     } else if (live && endUs - getWaitStartUs() > getSilenceTimeoutUs() + extraTimeoutUs) {
       boolean aggregated =
           longestIntervalUs > Math.max(MAX_SINGLE_FRAME_INTERVAL_US, frameUs * 3 / 2);
@@ -198,7 +206,13 @@ final class AudioAligner {
   /** Completes the audio of a video that has ended. */
   void finishAudio(VideoTimeline video, OutputStream output) throws IOException {
     writePendingBlocks(video, output);
+    discardBlocks(pending.size());
     writeSilence(video.getEndUs() + LOOKAHEAD_US, output);
+  }
+
+  /** Returns the longest run of consecutive audio that has not been written and never will be. */
+  long getLongestDiscardUs() {
+    return convertToUs(longestDiscardBytes);
   }
 
   /** Completes the audio of a part. What outlasts its video would displace the next part's. */
@@ -206,9 +220,17 @@ final class AudioAligner {
     lookaheadUs = 0;
     writePendingBlocks(video, output);
     lookaheadUs = LOOKAHEAD_US;
-    pending.clear();
+    discardBlocks(pending.size());
+    discardedBytes = 0;
     detachedOffsetUs = null;
     writeSilence(video.getEndUs(), output);
+  }
+
+  private void discardBlocks(int count) {
+    for (int index = 0; index < count; index++) {
+      discardedBytes += pending.remove().samples().length;
+    }
+    longestDiscardBytes = Math.max(longestDiscardBytes, discardedBytes);
   }
 
   /** Writes each block that belongs to the video so far, and drops the blocks before it. */
@@ -224,9 +246,10 @@ final class AudioAligner {
         }
         continue;
       }
-      for (; skippedCount > 0; skippedCount--) {
-        pending.remove();
-      }
+      discardBlocks(skippedCount - 1);
+      pending.remove();
+      skippedCount = 0;
+      discardedBytes = 0;
       long blockUs = block.timestampUs() + offsetUs;
       if (blockUs - getWrittenUs() > getToleranceUs(offsetUs)) {
         writeSilence(blockUs, output);

@@ -88,13 +88,16 @@ public record CameraInput(
     Input input;
     boolean seekable = true;
     AudioChannels channels = audioChannels;
-    if (file.isFile()) {
+    if (file.isFile() && PlaylistSource.isDashManifest(location)) {
+      input = Input.ofFile(location, true, options, Path.of(location));
+      seekable = false;
+    } else if (file.isFile()) {
       input = Input.ofFile(location, true, options, Path.of(location));
       if (ffmpegFormat == null
           && PICTURE_WITH_PERCENT_SIGN.matcher(file.getAbsolutePath()).matches()) {
         input = input.withOptions(List.of("-f", "image2", "-pattern_type", "none"));
       }
-      if (TruncationCheck.isTruncated(file.toPath())) {
+      if (ContainerLayout.readLayout(file.toPath(), /* trusted= */ true).isTruncated()) {
         LOGGER.atWarn().addKeyValue("input", location).log("the file is truncated");
       }
       VideoProbe probe = VideoProbe.probeInput(input);
@@ -121,10 +124,11 @@ public record CameraInput(
       String name = location.replaceFirst(":.*@", ":***@");
       throw new InvalidVideoException("cannot read " + name + " as a video: No such file");
     }
-    input =
-        audioTrack != null && audioTrack > 0
-            ? input.withAudioTrack(audioTrack, channels)
-            : input.withAudio(audioTrack == null ? input.audioStream() : null, channels);
+    if (audioTrack == null) {
+      input = input.withAudio(input.audioStream(), channels);
+    } else {
+      input = audioTrack > 0 ? input.withAudioTrack(audioTrack, channels) : input.withoutSound();
+    }
     return input
         .withVideo(null)
         .withDecoderOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());

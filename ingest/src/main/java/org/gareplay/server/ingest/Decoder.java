@@ -88,7 +88,6 @@ final class Decoder implements AutoCloseable {
   private volatile boolean exhausted;
   private volatile boolean premature;
   private volatile boolean truncated;
-  private volatile boolean trackLost;
   private volatile List<String> latmIds = List.of();
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
@@ -180,14 +179,6 @@ final class Decoder implements AutoCloseable {
 
   boolean hasEndedPrematurely() {
     return premature;
-  }
-
-  /** Returns the error of an MPEG-TS recording that could be decoded only in part, or null. */
-  @Nullable String findTrackLoss() {
-    return trackLost && source.format().equals("mpegts")
-        ? input.name()
-            + " changes its tracks or their codecs, and only the first ones can be decoded; split it there"
-        : null;
   }
 
   /** Returns whether a recording provably lacks its end. */
@@ -283,7 +274,6 @@ final class Decoder implements AutoCloseable {
   private @Nullable Frame readPartFrame(Part current, DecoderProcess decoder) throws IOException {
     DecoderLog.Event event = takeEvent(decoder);
     if (event == null) {
-      trackLost |= tracks.hasLostTrack() || decoder.getLog().hasLaterVideo();
       exhausted = true;
       decoder.checkExit();
       exhausted = false;

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Trims an MP4 file of ffmpeg in place through its edit lists (ISO/IEC 14496-12, 8.6.6). The samples
- * keep their durations, because editors take unequal ones for a variable frame rate.
+ * Trims an MP4 file of ffmpeg in place through its edit lists (ISO/IEC 14496-12, 8.6.6). The
+ * samples keep their durations, because editors take unequal ones for a variable frame rate.
  */
 final class EditList {
   private static final int BOX_HEADER_BYTES = 8;
@@ -111,7 +111,8 @@ final class EditList {
     List<ByteBuffer> boxes = new ArrayList<>();
     for (int offset = 0; offset < parent.limit(); offset += parent.getInt(offset)) {
       if (parent.slice(offset + 4, 4).equals(expectedType)) {
-        boxes.add(parent.slice(offset + BOX_HEADER_BYTES, parent.getInt(offset) - BOX_HEADER_BYTES));
+        boxes.add(
+            parent.slice(offset + BOX_HEADER_BYTES, parent.getInt(offset) - BOX_HEADER_BYTES));
       }
     }
     return boxes;

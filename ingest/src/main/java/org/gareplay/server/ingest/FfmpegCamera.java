@@ -264,13 +264,19 @@ public final class FfmpegCamera implements Camera {
     String problem =
         input.live() && decoder.isTruncated()
             ? "the recording at " + input.name() + " ended prematurely"
-            : decoder.findTrackLoss();
+            : findLoss(decoder);
     if (problem != null && !closed) {
       if (repetition == Repetition.NEVER) {
         throw new IOException(problem);
       }
       reportProblem(problem);
     }
+  }
+
+  /** Only a file or a download gives the same bytes to a second reader. */
+  private @Nullable String findLoss(Decoder decoder) throws IOException {
+    boolean repeatable = !input.live() || decoder.isDownload() || Boolean.TRUE.equals(sizeKnown);
+    return repeatable && repetition == Repetition.NEVER && !closed ? pipeline.findLoss() : null;
   }
 
   /**

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param videoStream the argument of {@code -map} that selects the picture; null for the first one,
  *     unless the source has variants for the {@link VariantSelector}
  * @param audioStream the argument of {@code -map} that selects the sound; null for silence
- * @param audioTrack the number from 1 of that stream if the operator chose it, or else 0
+ * @param audioTrack the number from 1 of that stream if the operator chose it, -1 if they chose
+ *     silence, or else 0
  * @param audioChannels the published channels of that stream
  * @param live whether frames arrive as they are captured, so that a wait for audio adds delay
  * @param stallTimeout the longest wait between two pictures; unlimited if null
@@ -90,6 +91,28 @@ record Input(
   Input withAudioTrack(int number, AudioChannels channels) {
     return withAudio("0:a:" + (number - 1) + "?", channels, number)
         .withDecoderOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
+  }
+
+  /** Selects silence, so that the sound is not missed. */
+  Input withoutSound() {
+    return withAudio(null, audioChannels, -1);
+  }
+
+  boolean isMuted() {
+    return audioTrack < 0;
+  }
+
+  /** Takes the operator's choice of sound from {@code whole}, of which this input is a part. */
+  Input withAudioOf(Input whole) {
+    if (whole.selectsAudioTrack()) {
+      return withAudioTrack(whole.audioTrack, whole.audioChannels);
+    }
+    return whole.isMuted() ? withoutSound() : withAudio(audioStream, whole.audioChannels);
+  }
+
+  /** Returns the file of an input that is complete when it is opened, or null. */
+  @Nullable Path findRecordedFile() {
+    return !live && url.startsWith("file:") ? Path.of(url.substring("file:".length())) : null;
   }
 
   boolean hasProgramStreamProbe() {

@@ -43,6 +43,7 @@ final class Pipeline implements AutoCloseable {
   private final @Nullable StartFilter startFilter;
   private RewindFilter rewindFilter;
   private final Source parts;
+  private final CompletenessCheck completeness;
   private @Nullable FragmentTracker fragments;
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private @Nullable OverloadGuard overloadGuard;
@@ -90,6 +91,7 @@ final class Pipeline implements AutoCloseable {
       @Nullable StartPoint start)
       throws IOException {
     this.parts = parts;
+    completeness = new CompletenessCheck(input);
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
     this.input = input;
@@ -137,6 +139,11 @@ final class Pipeline implements AutoCloseable {
       }
     }
     return chunk;
+  }
+
+  /** Returns, after the last chunk of a recording, the error if the chunks lack a part of it. */
+  @Nullable String findLoss() throws IOException {
+    return completeness.findLoss(parts.listRecordedParts(), synchroniser.getDiscardedSoundUs());
   }
 
   /** Waits for the chunk that {@link #readChunk} returns next. */
@@ -190,9 +197,13 @@ final class Pipeline implements AutoCloseable {
     }
     rewindFilter = new RewindFilter(input.name());
     SourceDescription source = decoder.getSource();
-    if (!input.live() || !source.mp4()) {
+    if (parts.isRecording()) {
+      synchroniser.expectDownload();
+    }
+    // ffmpeg reads the fragments of a playlist in their order, even from files.
+    if (!(input.live() || source.isSegmented()) || !source.mp4()) {
       fragments = null;
-    } else if (fragments == null) {
+    } else if (fragments == null || parts.isRecording()) {
       fragments =
           new FragmentTracker(
               source.getFragmentUs(), source.videoCount() + source.audioIndexes().size());
@@ -218,6 +229,7 @@ final class Pipeline implements AutoCloseable {
         latestSoundNs = System.nanoTime();
         startPart();
       }
+      completeness.addFrame(frame.event());
       long nowNs = System.nanoTime();
       latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
       synchroniser.setAudioAge(
@@ -255,8 +267,7 @@ final class Pipeline implements AutoCloseable {
 
   /** A later part of a recording may have fragments even if the first has none. */
   private boolean mayHaveFragmentedAudio() {
-    return input.live()
-        && (parts.isRecording() || (decoder.getSource().mp4() && decoder.hasAudio()));
+    return parts.isRecording() || (input.live() && decoder.getSource().mp4() && decoder.hasAudio());
   }
 
   private boolean isUntimed() {

@@ -27,9 +27,7 @@ public final class Remuxer {
     void writeVideo(OutputStream output) throws IOException;
   }
 
-  /**
-   * The part of a source to show. An edit list hides the rest of the frames that it needs.
-   */
+  /** The part of a source to show. An edit list hides the rest of the frames that it needs. */
   public record Range(long inMs, long outMs) {}
 
   private Remuxer() {}

@@ -28,6 +28,11 @@ interface Source extends AutoCloseable {
     return false;
   }
 
+  /** Returns what was read instead of the input itself, after the last part. */
+  default List<RecordedPart> listRecordedParts() {
+    return List.of();
+  }
+
   @Override
   default void close() {}
 }

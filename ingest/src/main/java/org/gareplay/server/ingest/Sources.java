@@ -1,17 +1,31 @@
 package org.gareplay.server.ingest;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Chooses how an input is read. */
 final class Sources {
   private Sources() {}
 
-  static Source openSource(Input input) {
+  static Source openSource(Input input) throws IOException {
+    Path file = input.findRecordedFile();
+    List<Long> offsets =
+        file == null
+            ? List.of()
+            : ContainerLayout.readLayout(file, input.trusted()).getPartOffsets();
+    return file != null && offsets.size() > 1
+        ? new ConcatenatedSource(input, file, offsets)
+        : openContainer(input);
+  }
+
+  /** Returns the source of an input that is no concatenation of files with their own headers. */
+  static Source openContainer(Input input) throws IOException {
     return openLocation(input);
   }
 
   /** Returns the source of an input that ffmpeg has to open by itself. */
   static Source openLocation(Input input) {
-    return Source.ofParts(List.of(Part.ofInput(input)));
+    return new PlaylistSource(input);
   }
 }

@@ -90,6 +90,11 @@ final class Synchroniser {
     certainlyRecorded = certain;
   }
 
+  /** See {@link AudioAligner#expectRecording}. */
+  void expectDownload() {
+    audio.expectRecording();
+  }
+
   /** Declares a container that has one timeline. Affects only a recording. */
   void expectContinuousTimestamps() {
     maxStillUs = MAX_STILL_US;
@@ -128,6 +133,11 @@ final class Synchroniser {
   /** See {@link VideoTimeline#getSourceTimestampUs}. */
   long getSourceTimestampUs(long outputUs) {
     return Objects.requireNonNull(output).timeline().getSourceTimestampUs(outputUs);
+  }
+
+  /** See {@link AudioAligner#getLongestDiscardUs}. */
+  long getDiscardedSoundUs() {
+    return audio.getLongestDiscardUs();
   }
 
   void addAudio(long timestampUs, byte[] samples) throws IOException {

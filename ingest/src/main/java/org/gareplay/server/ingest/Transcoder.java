@@ -44,8 +44,8 @@ public final class Transcoder {
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));
       Recording.copySegments(pipeline::readChunk, maxSegmentCount, sink);
-      String loss = pipeline.getDecoder().findTrackLoss();
-      if (loss != null && !input.trusted()) {
+      String loss = input.trusted() ? null : pipeline.findLoss();
+      if (loss != null) {
         throw new InvalidVideoException(loss);
       }
     }

@@ -25,18 +25,23 @@ public final class UploadNormaliser {
 
   private UploadNormaliser() {}
 
+  public static void normaliseUpload(Path file, List<CaptureChunk> output) throws IOException {
+    normaliseUpload(file, VideoFormat.DEFAULT, output);
+  }
+
   /**
-   * Adds the clip's segments, in {@link VideoFormat#DEFAULT}, to {@code output}. Blocks for at most
-   * 5 minutes.
+   * Adds the clip's segments, within the size of {@code limits}, to {@code output}. Blocks for at
+   * most 5 minutes.
    *
    * @throws InvalidVideoException if the file is not a supported video or exceeds a limit
    */
-  public static void normaliseUpload(Path file, List<CaptureChunk> output) throws IOException {
+  public static void normaliseUpload(Path file, VideoFormat limits, List<CaptureChunk> output)
+      throws IOException {
     if (Files.size(file) > MAX_UPLOAD_BYTES) {
       throw new InvalidVideoException(
           "the upload has " + Files.size(file) + " bytes; the limit is " + MAX_UPLOAD_BYTES);
     }
-    if (TruncationCheck.isTruncated(file)) {
+    if (ContainerLayout.readLayout(file, /* trusted= */ false).isTruncated()) {
       throw new InvalidVideoException(
           "the upload is truncated after " + Files.size(file) + " bytes; send the complete file");
     }
@@ -54,7 +59,6 @@ public final class UploadNormaliser {
     }
     checkDuration(probe.minDurationSeconds());
     // Headers can omit or understate the duration, so one surplus segment is transcoded.
-    VideoFormat limits = VideoFormat.DEFAULT;
     int segmentCount = MAX_DURATION_SECONDS * 1000 / limits.stream().segmentMs();
     AtomicInteger durationMs = new AtomicInteger();
     Transcoder.transcodeInput(

@@ -325,10 +325,10 @@ class SourceRecoveryTest {
 
     assertThatThrownBy(() -> TestVideos.normaliseUpload(file))
         .isInstanceOf(InvalidVideoException.class)
-        .hasMessageContaining("changes its tracks");
+        .hasMessageContaining("in a further track");
     try (Camera camera =
         FfmpegCamera.open(new CameraInput(file.toString(), null, false), TestVideos.SMALL_FORMAT)) {
-      assertThatThrownBy(() -> readSegments(camera, 6)).hasMessageContaining("changes its tracks");
+      assertThatThrownBy(() -> readSegments(camera, 6)).hasMessageContaining("in a further track");
     }
   }
 

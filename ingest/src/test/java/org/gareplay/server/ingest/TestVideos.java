@@ -32,6 +32,13 @@ final class TestVideos {
     return new Recording(VideoFormat.DEFAULT.stream(), segments.stream().map(List::of).toList());
   }
 
+  /** Reads a file or a URL to its end as {@code publish} does, in real time. */
+  static Recording publishRecording(String location) throws IOException {
+    try (Camera camera = FfmpegCamera.open(new CameraInput(location, null, false), SMALL_FORMAT)) {
+      return Recording.readSegments(camera.getFormat(), camera::readChunk, Integer.MAX_VALUE);
+    }
+  }
+
   static Path saveRecording(Path directory, Recording recording) throws IOException {
     return Files.write(directory.resolve("output.mp4"), recording.toMp4());
   }

@@ -213,7 +213,7 @@ class UploadNormaliserTest {
   void rejectsTruncatedUpload(String muxer) throws IOException {
     Path upload = createUpload(NumberedVideo.formatSource(1, 0) + "-f " + muxer);
     byte[] bytes = Files.readAllBytes(upload);
-    assertThat(TruncationCheck.isTruncated(upload)).isFalse();
+    assertThat(ContainerLayout.readLayout(upload, false).isTruncated()).isFalse();
 
     for (int percent : List.of(40, 65, 90)) {
       Files.write(upload, Arrays.copyOf(bytes, bytes.length * percent / 100 | 1));
@@ -231,7 +231,8 @@ class UploadNormaliserTest {
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(4, listOffset)
         .putInt(listOffset - 4, 4);
-    assertThat(TruncationCheck.isTruncated(Files.write(upload, bytes))).isFalse();
+    assertThat(ContainerLayout.readLayout(Files.write(upload, bytes), false).isTruncated())
+        .isFalse();
 
     assertRejected(Files.write(upload, Arrays.copyOf(bytes, listOffset + 100)), "is truncated");
   }

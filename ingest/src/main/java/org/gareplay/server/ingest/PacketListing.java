@@ -1,0 +1,190 @@
+package org.gareplay.server.ingest;
+
+import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/** What a recording holds, from ffprobe's pass over the packets of all its tracks. */
+final class PacketListing {
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(20);
+
+  /** What the demuxer can report. */
+  enum Defect {
+    SKIPPED_SEGMENT("\\[warning] Failed to open segment"),
+    TRUNCATION("\\[error] (File ended prematurely|.*: partial file$)"),
+    /** Only a gap tells whether video was lost with the bytes. */
+    DAMAGE("\\[warning] (Packet corrupt|Failed to open fragment)|\\[error]|\\[info] Invalid track"),
+    /** The header of a further recording, which the demuxer ignores. */
+    SECOND_HEADER("\\[warning] (Found duplicated MOOV|Found unknown-length element with ID 0x185)");
+
+    private final Pattern pattern;
+
+    Defect(String pattern) {
+      this.pattern = Pattern.compile(FfmpegProcess.LOG_CONTEXT + "(" + pattern + ")");
+    }
+  }
+
+  private final Map<String, PacketTrack> tracks = new HashMap<>();
+  private final List<String> videoIndexes = new ArrayList<>();
+  private final List<String> audioIndexes = new ArrayList<>();
+  private final Set<Defect> defects = ConcurrentHashMap.newKeySet();
+  private long packetCount;
+  private String format = "";
+  private long declaredUs;
+  private long endUs;
+
+  private PacketListing() {}
+
+  /** Reads all of {@code input}, but of a playlist only the variant that it selects. */
+  static PacketListing listPackets(Input input) throws IOException {
+    PacketListing listing = new PacketListing();
+    if (!selectsVariant(input)) {
+      listing.runProbe(input, List.of());
+    } else {
+      listing.runProbe(input, selectStream(Objects.requireNonNull(input.videoStream())));
+      String audio = input.audioStream();
+      if (audio != null) {
+        listing.runProbe(input, selectStream(audio));
+      }
+    }
+    return listing;
+  }
+
+  /** Returns the first name of the demuxer. */
+  String getFormat() {
+    return format;
+  }
+
+  /** Returns the duration in the container's header, or 0. */
+  long getDeclaredUs() {
+    return declaredUs;
+  }
+
+  /** Returns the latest timestamp of any track. */
+  long getEndUs() {
+    return endUs;
+  }
+
+  boolean hasDefect(Defect defect) {
+    return defects.contains(defect);
+  }
+
+  /** Returns the video track that is decoded, and then the others. */
+  List<PacketTrack> listVideoTracks() {
+    return videoIndexes.stream().map(this::getTrack).toList();
+  }
+
+  /** Returns the audio track that {@code input} selects, and then those that could replace it. */
+  List<PacketTrack> listAudioTracks(Input input) {
+    List<String> indexes = new ArrayList<>(audioIndexes);
+    if (input.selectsAudioTrack()) {
+      int skippedCount = selectsVariant(input) ? 0 : input.audioTrack() - 1;
+      indexes = indexes.stream().skip(skippedCount).limit(1).toList();
+    } else if (input.audioStream() != null) {
+      String selected = input.audioStream().replaceAll("^0:|\\?$", "");
+      if (indexes.remove(selected)) {
+        indexes.add(0, selected);
+      }
+    }
+    return indexes.stream().map(this::getTrack).toList();
+  }
+
+  private PacketTrack getTrack(String index) {
+    return tracks.computeIfAbsent(index, unused -> new PacketTrack());
+  }
+
+  private static boolean selectsVariant(Input input) {
+    return input.videoStream() != null && !input.videoStream().equals(Input.FIRST_VIDEO);
+  }
+
+  /** Converts an argument of {@code -map}. */
+  private static List<String> selectStream(String stream) {
+    return List.of("-select_streams", stream.replaceAll("^0:|\\?$", ""));
+  }
+
+  private void runProbe(Input input, List<String> selection) throws IOException {
+    List<String> arguments = input.toArguments();
+    arguments.addAll(selection);
+    arguments.addAll(
+        formatArguments(
+            "-of compact -show_entries packet=stream_index,pts_time,dts_time,duration_time,size,flags"
+                + ":stream=index,codec_type:stream_disposition=attached_pic:format=format_name,duration"));
+    CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
+    try (FfmpegProcess process =
+        new FfmpegProcess(
+            "ffprobe",
+            arguments,
+            !input.trusted(),
+            this::parseLogLine,
+            () -> logEnded.complete(true))) {
+      if (!input.trusted()) {
+        process.setTimeout(UPLOAD_TIMEOUT);
+      }
+      new BufferedReader(new InputStreamReader(process.getStandardOutput(), StandardCharsets.UTF_8))
+          .lines()
+          .forEach(this::parseSection);
+      process.checkExit(input);
+      logEnded.join();
+    }
+  }
+
+  private void parseLogLine(String line) {
+    for (Defect defect : Defect.values()) {
+      if (defect.pattern.matcher(line).lookingAt()) {
+        defects.add(defect);
+      }
+    }
+  }
+
+  private void parseSection(String line) {
+    Map<String, String> fields = new HashMap<>();
+    for (String field : line.split("\\|", -1)) {
+      String[] parts = field.split("=", 2);
+      fields.putIfAbsent(parts[0], parts[parts.length - 1]);
+    }
+    if (line.startsWith("packet|")) {
+      endUs = Math.max(endUs, parseTimeUs(fields, "pts_time"));
+      String flags = fields.getOrDefault("flags", "");
+      getTrack(fields.getOrDefault("stream_index", ""))
+          .addPacket(
+              new PacketTrack.Packet(
+                  packetCount++,
+                  parseTimeUs(fields, "dts_time"),
+                  parseTimeUs(fields, "pts_time"),
+                  Math.max(0, parseTimeUs(fields, "duration_time")),
+                  Long.parseLong(fields.getOrDefault("size", "0")),
+                  flags.contains("K"),
+                  flags.contains("D")));
+    } else if (line.startsWith("stream|") && line.contains("attached_pic=0")) {
+      String index = fields.getOrDefault("index", "");
+      if (line.contains("codec_type=video") && !videoIndexes.contains(index)) {
+        videoIndexes.add(index);
+      } else if (line.contains("codec_type=audio") && !audioIndexes.contains(index)) {
+        audioIndexes.add(index);
+      }
+    } else if (line.startsWith("format|")) {
+      format = fields.getOrDefault("format_name", "").split(",", -1)[0];
+      declaredUs = Math.max(0, parseTimeUs(fields, "duration"));
+    }
+  }
+
+  private static long parseTimeUs(Map<String, String> fields, String name) {
+    String text = fields.getOrDefault(name, "N/A");
+    return text.equals("N/A")
+        ? DecoderLog.NO_TIMESTAMP
+        : Math.round(Double.parseDouble(text) * 1e6);
+  }
+}

@@ -1,0 +1,139 @@
+package org.gareplay.server.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A summary of one track's decodable packets, in bounded memory. */
+final class PacketTrack {
+  /** MPEG-4 marks a repeated picture with such a packet, which decodes to no frame. */
+  private static final int MAX_PLACEHOLDER_BYTES = 8;
+
+  /** Longer than the timestamps' jitter, and than the delay of reordered pictures. */
+  private static final long MIN_GAP_US = 150_000;
+
+  private static final int MAX_INTERVAL_COUNT = 100;
+
+  /** A shorter track of a multiplex can precede all packets of a concurrent one. */
+  private static final long MIN_INTERLEAVED_US = 500_000;
+
+  /**
+   * One packet.
+   *
+   * @param index its position among the packets of all tracks
+   * @param durationUs 0 if unknown
+   * @param discarded whether the demuxer hides it, as an edit list can demand
+   */
+  record Packet(
+      long index,
+      long decodeUs,
+      long presentationUs,
+      long durationUs,
+      long byteCount,
+      boolean key,
+      boolean discarded) {}
+
+  private record Interval(long startUs, long endUs) {}
+
+  private final TrackCoverage coverage = new TrackCoverage();
+  private final List<Interval> intervals = new ArrayList<>();
+  private boolean started;
+  private long firstKeyUs;
+  private boolean leading = true;
+  private long firstIndex;
+  private long lastIndex;
+  private long spanUs;
+  private boolean gap;
+  private long overlapUs;
+  private long latestShownUs = DecoderLog.NO_TIMESTAMP;
+
+  /** Packets before the first key frame, in either order, cannot be decoded. */
+  void addPacket(Packet packet) {
+    if (!started) {
+      started = packet.key();
+      firstKeyUs = packet.presentationUs();
+      firstIndex = packet.index();
+    }
+    long timestampUs =
+        packet.decodeUs() == DecoderLog.NO_TIMESTAMP ? packet.presentationUs() : packet.decodeUs();
+    if (timestampUs != DecoderLog.NO_TIMESTAMP) {
+      addInterval(timestampUs, timestampUs + packet.durationUs());
+    }
+    lastIndex = packet.index();
+    if (!started) {
+      return;
+    }
+    leading &= packet.presentationUs() <= firstKeyUs;
+    if (packet.discarded()) {
+      overlapUs += timestampUs <= latestShownUs ? packet.durationUs() : 0;
+    } else if (packet.byteCount() > MAX_PLACEHOLDER_BYTES
+        && !(leading && packet.presentationUs() < firstKeyUs)) {
+      coverage.addFrame(
+          timestampUs, timestampUs == DecoderLog.NO_TIMESTAMP ? packet.durationUs() : 0);
+      latestShownUs = Math.max(latestShownUs, timestampUs);
+    }
+  }
+
+  TrackCoverage getCoverage() {
+    return coverage;
+  }
+
+  /** Returns the time from the first packet to the end of the last, across restarts. */
+  long getSpanUs() {
+    return spanUs;
+  }
+
+  boolean hasGap() {
+    return gap;
+  }
+
+  /** Returns the duration of the packets that the demuxer hides, and whose timestamps repeat. */
+  long getOverlapUs() {
+    return overlapUs;
+  }
+
+  /**
+   * Returns the share of this track during which {@code other} also runs.
+   *
+   * @param restartable whether equal timestamps in different parts of the source are unrelated
+   */
+  double measureConcurrency(PacketTrack other, boolean restartable) {
+    if (restartable
+        && spanUs > MIN_INTERLEAVED_US
+        && (firstIndex > other.lastIndex || lastIndex < other.firstIndex)) {
+      return 0;
+    }
+    double totalUs = 0;
+    double sharedUs = 0;
+    for (Interval own : intervals) {
+      totalUs += own.endUs() - own.startUs();
+      for (Interval foreign : other.intervals) {
+        sharedUs +=
+            Math.max(
+                0,
+                Math.min(own.endUs(), foreign.endUs())
+                    - Math.max(own.startUs(), foreign.startUs()));
+      }
+    }
+    return totalUs == 0 ? 1 : Math.min(1, sharedUs / totalUs);
+  }
+
+  private void addInterval(long startUs, long endUs) {
+    Interval last = intervals.isEmpty() ? null : intervals.get(intervals.size() - 1);
+    long gapUs = last == null ? 0 : startUs - last.endUs();
+    if (last == null || gapUs < -Synchroniser.MAX_GAP_US) {
+      spanUs += endUs - startUs;
+    } else {
+      spanUs += Math.max(0, endUs - last.endUs());
+      gap |= gapUs > MIN_GAP_US;
+    }
+    boolean separate = Math.abs(gapUs) > Synchroniser.MAX_GAP_US;
+    if (last == null || (separate && intervals.size() < MAX_INTERVAL_COUNT)) {
+      intervals.add(new Interval(startUs, endUs));
+    } else {
+      intervals.set(
+          intervals.size() - 1,
+          new Interval(
+              Math.min(last.startUs(), startUs), separate ? endUs : Math.max(last.endUs(), endUs)));
+    }
+  }
+}
