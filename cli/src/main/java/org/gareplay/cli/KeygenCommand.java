@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Seat;
+import org.gareplay.server.api.SeasonSeats;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyGenerator;
@@ -47,7 +48,7 @@ final class KeygenCommand implements Callable<Integer> {
       names = "--seats",
       paramLabel = "FILE",
       description =
-          "Issue the tickets for this CSV file's seats. Columns: block, seat and optionally row.")
+          "Issue the tickets for this CSV file's seats. Columns: block and seat, and optionally row, stand, tier and section.")
   private @Nullable Path seatFile;
 
   @Option(
@@ -84,6 +85,12 @@ final class KeygenCommand implements Callable<Integer> {
     }
     PrintWriter output = spec.commandLine().getOut();
     createdFiles.forEach(file -> output.println("created " + file));
+    if (ticketFile != null) {
+      output.println(
+          "copy "
+              + deployment.getKeys().path().resolve(SeasonSeats.DIRECTORY_NAME)
+              + " to each origin, which needs it to revoke these tickets by seat");
+    }
     if (createdFiles.isEmpty()) {
       output.println(deployment.getKeys().path() + " is complete; nothing created");
     }
@@ -103,7 +110,7 @@ final class KeygenCommand implements Callable<Integer> {
   }
 
   private void writeTickets(Path file, int blockCount) throws IOException {
-    TicketTable table = new TicketTable(deployment.getKeys().readTicketSecret(), blockCount);
+    TicketTable table = new TicketTable(deployment.getKeys(), blockCount);
     try (StagedPath staged = new StagedPath(file)) {
       KeyGenerator.writeSecretFile(
           staged.getPath(),

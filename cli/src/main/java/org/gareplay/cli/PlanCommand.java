@@ -101,7 +101,7 @@ final class PlanCommand implements Callable<Integer> {
       Path directory = Files.createDirectory(staged.getPath());
       KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
       KeyGenerator.generateKeys(keys.path(), List.of());
-      TicketTable table = new TicketTable(keys.readTicketSecret(), ground.listBlocks().size());
+      TicketTable table = new TicketTable(keys, ground.listBlocks().size());
       KeyGenerator.writeSecretFile(directory.resolve("tickets.csv"), survey.formatTickets(table));
       ProgressPrinter progress = new ProgressPrinter(spec.commandLine().getErr());
       plan =

@@ -11,12 +11,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Seat;
+import org.gareplay.server.origin.entry.IssuedSeat;
+import org.gareplay.server.origin.entry.SeatName;
+import org.gareplay.server.origin.state.SeatIndex;
 
 /** The distinct seats of a spreadsheet, one for each of its data rows. */
 record SeatList(Spreadsheet sheet, List<Seat> seats) {
   static final String SEAT_COLUMN_PATTERN = "(venue_)?seat";
   static final String TOKEN_COLUMN = "token";
+
+  private static final SeatName NO_NAME = SeatName.parseFields(field -> "");
 
   private static final Pattern TOTAL_LABEL =
       Pattern.compile(
@@ -34,34 +41,78 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
 
   static SeatList parseSheet(Spreadsheet sheet, int blockCount) {
     // The columns that plan adds take precedence over the venue's own numbering.
-    boolean planned = sheet.hasColumn("venue_seat") || sheet.hasColumn("venue_block");
+    boolean planned = isPlanned(sheet);
     String blockColumn = planned ? "venue_block" : "block";
     String seatColumn = planned ? "venue_seat" : "seat";
-    sheet.checkColumns(List.of(blockColumn, seatColumn), List.of("row"), List.of());
+    sheet.checkColumns(List.of(blockColumn, seatColumn), IssuedSeat.FIELDS, List.of());
 
     if (!planned && !sheet.hasColumn("row")) {
       rejectRowLikeColumns(sheet);
     }
     Function<Spreadsheet.Row, Seat> parser =
-        row ->
-            new Seat(
-                Seat.parseIndex(blockColumn + " must be", row.getCell(blockColumn), blockCount),
-                planned ? 0 : Seat.parseRow(row.getCell("row")),
-                Seat.parseIndex(
-                    seatColumn + " must be", row.getCell(seatColumn), Seat.SEATS_PER_ROW));
+        row -> IssuedSeat.parseSeat(row::getCell, planned, blockCount);
     sheet.checkTitles(parser);
     List<Seat> seats = new ArrayList<>();
-    Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
+    Map<Seat, Integer> rowNumbersBySeat = new HashMap<>();
+    SeatIndex index = new SeatIndex();
     sheet.forEachRow(
         row -> {
           Seat seat = parser.apply(row);
           seats.add(seat);
-          Integer earlierNumber =
-              rowNumbersByPhoneId.putIfAbsent(seat.getSeasonPhoneId(), row.number());
+          Integer earlierNumber = rowNumbersBySeat.putIfAbsent(seat, row.number());
           Spreadsheet.checkInput(earlierNumber == null, "the same seat as row " + earlierNumber);
+          index.checkUniqueTicket(seat);
+          index.addSeat(new IssuedSeat(seat, NO_NAME));
         });
     rejectTotals(sheet, seats);
     return new SeatList(sheet, seats);
+  }
+
+  /**
+   * Returns the seats of a list to revoke, as fields of a request. One with a stand, a tier or a
+   * section, or without a block, names them as they are printed.
+   */
+  static List<Map<String, String>> parseRevokedSeats(Spreadsheet sheet, int blockCount) {
+    boolean printed =
+        !sheet.hasColumn("block")
+            || Stream.of("stand", "tier", "section").anyMatch(sheet::hasColumn);
+    if (printed && !isPlanned(sheet)) {
+      sheet.checkColumns(List.of("seat"), SeatName.FIELDS, List.of());
+      if (!sheet.hasColumn("row")) {
+        rejectRowLikeColumns(sheet);
+      }
+      sheet.checkTitles(
+          row -> Seat.parseIndex("seat must be", row.getCell("seat"), Integer.MAX_VALUE));
+      sheet.forEachRow(
+          row -> Spreadsheet.checkInput(!row.getCell("seat").isEmpty(), "seat must not be empty"));
+    } else {
+      var unused = parseSheet(sheet, blockCount);
+    }
+    checkRowColumn(sheet);
+    return listFields(sheet);
+  }
+
+  private static boolean isPlanned(Spreadsheet sheet) {
+    return sheet.hasColumn("venue_seat") || sheet.hasColumn("venue_block");
+  }
+
+  /** Returns the cells that describe each seat, as fields of a request. */
+  static List<Map<String, String>> listFields(Spreadsheet sheet) {
+    List<String> columns = IssuedSeat.FIELDS.stream().filter(sheet::hasColumn).toList();
+    List<Map<String, String>> seats = new ArrayList<>();
+    sheet.forEachRow(
+        row ->
+            seats.add(columns.stream().collect(Collectors.toMap(column -> column, row::getCell))));
+    return seats;
+  }
+
+  List<IssuedSeat> listIssuedSeats() {
+    List<IssuedSeat> issued = new ArrayList<>();
+    sheet.forEachRow(
+        row ->
+            issued.add(
+                new IssuedSeat(seats.get(issued.size()), SeatName.parseFields(row::getCell))));
+    return issued;
   }
 
   /** An ignored row column would put every seat in row 0, where a later list would miss it. */
@@ -117,9 +168,9 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
    * Rejects a list whose rows may have been overlooked. A seat without a row is in row 0, so its
    * revocation would hit another seat.
    */
-  SeatList checkRowColumn() {
-    if (sheet.hasColumn("venue_seat")) {
-      return this;
+  private static void checkRowColumn(Spreadsheet sheet) {
+    if (isPlanned(sheet)) {
+      return;
     }
     Set<Boolean> emptyStates = new HashSet<>();
     sheet.forEachRow(
@@ -129,7 +180,6 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
               emptyStates.size() == 1,
               "the column row has both values and empty cells; write 0 for a seat without a row");
         });
-    return this;
   }
 
   /** Encodes the spreadsheet with a column that holds each seat's token. */

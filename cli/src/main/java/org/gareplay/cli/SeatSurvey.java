@@ -14,6 +14,8 @@ import org.gareplay.emulator.plan.AggregateRows;
 import org.gareplay.emulator.plan.Ground;
 import org.gareplay.emulator.plan.Seat;
 import org.gareplay.emulator.plan.SeatBlock;
+import org.gareplay.server.origin.entry.IssuedSeat;
+import org.gareplay.server.origin.entry.SeatName;
 
 /** A CSV file of seat coordinates. {@code seats} has one element for each row that is not blank. */
 record SeatSurvey(Spreadsheet sheet, List<Seat> seats, Ground ground) {
@@ -31,19 +33,27 @@ record SeatSurvey(Spreadsheet sheet, List<Seat> seats, Ground ground) {
   /** Returns the file's content with each seat's block index, index in that block, and token. */
   byte[] formatTickets(TicketTable table) throws IOException {
     List<SeatBlock> blocks = ground.listBlocks();
-    Map<Seat, List<String>> cellsBySeat = new HashMap<>();
+    Map<Seat, org.gareplay.protocol.venue.Seat> numbersBySeat = new HashMap<>();
     for (int block = 0; block < blocks.size(); block++) {
       List<Seat> blockSeats = blocks.get(block).seats();
       for (int index = 0; index < blockSeats.size(); index++) {
-        cellsBySeat.put(
-            blockSeats.get(index),
-            List.of(
-                String.valueOf(block),
-                String.valueOf(index),
-                table.issueTicket(block, 0, index).toToken()));
+        numbersBySeat.put(
+            blockSeats.get(index), new org.gareplay.protocol.venue.Seat(block, 0, index));
       }
     }
-    return sheet.formatWithColumns(ADDED_COLUMNS, seats.stream().map(cellsBySeat::get).toList());
+    List<IssuedSeat> issued = new ArrayList<>();
+    sheet.forEachRow(
+        row ->
+            issued.add(
+                new IssuedSeat(
+                    Objects.requireNonNull(numbersBySeat.get(seats.get(issued.size()))),
+                    SeatName.parseFields(row::getCell))));
+    List<List<String>> cells = new ArrayList<>();
+    for (String token : table.issueTokens(issued)) {
+      var seat = issued.get(cells.size()).seat();
+      cells.add(List.of(String.valueOf(seat.block()), String.valueOf(seat.number()), token));
+    }
+    return sheet.formatWithColumns(ADDED_COLUMNS, cells);
   }
 
   private static SeatSurvey parseSeats(Spreadsheet sheet) {

@@ -9,7 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.gareplay.protocol.venue.Seat;
+import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.api.TicketRoutes;
@@ -40,14 +40,15 @@ final class TicketCommand {
               names = "--seats",
               paramLabel = "FILE",
               required = true,
-              description = "A CSV file with the columns block, seat and optionally row.")
+              description =
+                  "A CSV file with the columns block and seat, and optionally row, stand, tier and section.")
           Path seatFile,
       @Parameters(paramLabel = "OUTPUT", description = "The new CSV file.") Path ticketFile)
       throws IOException {
     SeatList list = SeatList.readFile(seatFile, api.readBlockCount());
     try (StagedPath staged = new StagedPath(ticketFile)) {
       List<JsonNode> responses =
-          sendBatches(api.connect(), "tickets", "seats", describeSeats(list.seats()));
+          sendBatches(api.connect(), "tickets", "seats", SeatList.listFields(list.sheet()));
       if (responses.stream().map(response -> response.path("match_id")).distinct().count() > 1) {
         throw new IOException("a new match began while the tickets were issued; try again");
       }
@@ -76,30 +77,52 @@ final class TicketCommand {
               description =
                   "Revoke this CSV file's token column or, without one, all tickets of its seats.")
           @Nullable Path file,
+      @Mixin SeatOptions seat,
       @Parameters(paramLabel = "TOKEN", arity = "0..*") @Nullable List<String> tokens)
       throws IOException {
     RevocationList list;
-    if (tokens != null && file == null) {
+    Map<String, String> fields = seat.listFields();
+    if (Stream.of(tokens != null, file != null, !fields.isEmpty()).filter(given -> given).count()
+        != 1) {
+      throw new IllegalArgumentException("expected exactly one of tokens, --seats and --seat");
+    }
+    if (tokens != null) {
       List<String> labels =
           IntStream.rangeClosed(1, tokens.size()).mapToObj(number -> "token " + number).toList();
       list = new RevocationList("tokens", tokens, labels);
-    } else if (file != null && tokens == null) {
+    } else if (file != null) {
       list = readRevocations(file, api.readBlockCount());
     } else {
-      throw new IllegalArgumentException("expected either tokens or --seats");
+      list = new RevocationList("seats", List.of(fields), List.of(fields.toString()));
     }
     List<String> results =
         listValues(sendBatches(api.connect(), "tickets/revoke", list.field, list.items), "results");
     ObjectNode counts = Json.MAPPER.createObjectNode();
-    List.of(TicketRoutes.REVOKED, TicketRoutes.ALREADY_REVOKED, TicketRoutes.INVALID)
+    List.of(
+            TicketRoutes.REVOKED,
+            TicketRoutes.ALREADY_REVOKED,
+            TicketRoutes.INVALID,
+            TicketRoutes.AMBIGUOUS)
         .forEach(result -> counts.put(result, Collections.frequency(results, result)));
     api.printJson(counts);
-    int invalidIndex = results.indexOf(TicketRoutes.INVALID);
-    if (invalidIndex >= 0) {
-      throw new IllegalArgumentException(
-          list.labels.get(invalidIndex)
-              + " is not a ticket of this match; every valid ticket was revoked");
+    for (int index = 0; index < results.size(); index++) {
+      String error = describeError(results.get(index), list.field);
+      if (error != null) {
+        throw new IllegalArgumentException(
+            list.labels.get(index) + " " + error + "; every valid ticket was revoked");
+      }
     }
+  }
+
+  private static @Nullable String describeError(String result, String field) {
+    return switch (result) {
+      case TicketRoutes.AMBIGUOUS -> "names several seats, so add its stand, tier or section";
+      case TicketRoutes.INVALID ->
+          field.equals("tokens")
+              ? "is not a ticket of this match"
+              : "is not a seat with a ticket that the origin knows (season tickets need keys/seats on its hosts)";
+      default -> null;
+    };
   }
 
   @Command(name = "status", description = "Print the match, its revocations and its key epoch.")
@@ -123,17 +146,8 @@ final class TicketCommand {
               });
           return sheet.hasColumn(SeatList.TOKEN_COLUMN)
               ? new RevocationList("tokens", tokens, labels)
-              : new RevocationList(
-                  "seats",
-                  describeSeats(SeatList.parseSheet(sheet, blockCount).checkRowColumn().seats()),
-                  labels);
+              : new RevocationList("seats", SeatList.parseRevokedSeats(sheet, blockCount), labels);
         });
-  }
-
-  private static List<TicketRoutes.SeatView> describeSeats(List<Seat> seats) {
-    return seats.stream()
-        .map(seat -> new TicketRoutes.SeatView(seat.block(), seat.formatRow(), seat.number()))
-        .toList();
   }
 
   private static List<JsonNode> sendBatches(

@@ -3,26 +3,38 @@ package org.gareplay.cli;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import org.gareplay.protocol.venue.Seat;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.api.SeasonSeats;
+import org.gareplay.server.origin.entry.IssuedSeat;
+import org.gareplay.server.transport.KeyDirectory;
 
-/** Issues season tickets as CSV. */
+/** Issues season tickets as CSV, and registers their seats in the key directory. */
 final class TicketTable {
   private final byte[] secret;
+  private final SeasonSeats seasonSeats;
   private final int blockCount;
 
-  TicketTable(byte[] secret, int blockCount) {
-    this.secret = secret;
+  TicketTable(KeyDirectory keys, int blockCount) throws IOException {
+    secret = keys.readTicketSecret();
+    seasonSeats = new SeasonSeats(keys);
     this.blockCount = blockCount;
   }
 
   /** Returns the tickets of the first {@code seatCount} seats of each block. */
-  byte[] formatNumberedSeats(int seatCount) {
-    StringBuilder csv = new StringBuilder("block,seat,token\n");
+  byte[] formatNumberedSeats(int seatCount) throws IOException {
+    List<IssuedSeat> seats = new ArrayList<>();
     for (int block = 0; block < blockCount; block++) {
-      for (int seat = 0; seat < seatCount; seat++) {
-        csv.append(block + "," + seat + "," + issueTicket(block, 0, seat).toToken() + "\n");
+      for (int number = 0; number < seatCount; number++) {
+        seats.add(IssuedSeat.createNumberedSeat(block, number));
       }
+    }
+    Iterator<String> tokens = issueTokens(seats).iterator();
+    StringBuilder csv = new StringBuilder("block,seat,token\n");
+    for (IssuedSeat issued : seats) {
+      csv.append(issued.seat().block() + "," + issued.seat().number() + "," + tokens.next() + "\n");
     }
     return csv.toString().getBytes(StandardCharsets.UTF_8);
   }
@@ -30,13 +42,15 @@ final class TicketTable {
   /** Returns the content of {@code seatFile} with a new token column. */
   byte[] formatSeatFile(Path seatFile) throws IOException {
     SeatList list = SeatList.readFile(seatFile, blockCount);
-    return list.formatWithTokens(
-        list.seats().parallelStream()
-            .map(seat -> issueTicket(seat.block(), seat.row(), seat.number()).toToken())
-            .toList());
+    return list.formatWithTokens(issueTokens(list.listIssuedSeats()));
   }
 
-  Ticket issueTicket(int block, int row, int seat) {
-    return Ticket.issueTicket(secret, new Seat(block, row, seat).getSeasonPhoneId(), block);
+  /** Registers the seats first, so that no ticket exists whose seat is unknown. */
+  List<String> issueTokens(List<IssuedSeat> seats) throws IOException {
+    seasonSeats.registerSeats(seats);
+    return seats.parallelStream()
+        .map(IssuedSeat::seat)
+        .map(seat -> Ticket.issueTicket(secret, seat.getSeasonPhoneId(), seat.block()).toToken())
+        .toList();
   }
 }

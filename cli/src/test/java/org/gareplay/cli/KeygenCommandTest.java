@@ -148,7 +148,7 @@ class KeygenCommandTest {
         "Seats//block;seat/0;1/Total;1|row 5: block must be an integer",
         "block,seat/0,1//1,2|row 4: block must be an integer from 0 to 0, got \"1\"",
         "block,seat/0,1000|row 2: seat must be an integer from 0 to 999",
-        "block,row,seat/0,AA,1|row 2: row must be one letter or an integer",
+        "block,row,seat/0,A1,1|row 2: row must be one or two letters",
         "block,row,seat/0,b,1/0,2,1/0,B,01|row 4: the same seat as row 2",
         "block,seat/0,1/0,2/0,3/0,4/0,10|row 6: the block and seat are the sums of the other rows",
         "name,block,seat/A,0,5/B,0,6/Total,0,2/C,0,7|row 4: the cell \"Total\" marks a total",

@@ -9,10 +9,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.transport.KeyDirectory;
@@ -101,6 +103,91 @@ class TicketCommandTest {
     assertThat(getStatusCode(matchTokens.get(2499))).isEqualTo(401);
     assertThat(getStatusCode(seasonTokens.get(2499))).isEqualTo(401);
     assertThat(getStatusCode(matchTokens.get(2500))).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ticket issue", "keygen --tickets"})
+  void shouldRevokeOnlyASeatThatHasATicketByItsPrintedName(String command) throws Exception {
+    String[] words = command.split(" ", -1);
+    List<String> tokens =
+        issueTokens(
+            "Stand;Tier;Section;Row;Seat;venue_block;venue_seat\n"
+                + "North;Lower;N1;AA;7;0;0\nNorth;Upper;N2;AA;7;0;1\nSüd;Lower;S1;AA;7A;0;2\n",
+            words[0],
+            words[1]);
+    stopOrigin();
+    startOrigin("first");
+
+    for (String options :
+        List.of(
+            "--stand=West --row=AA --seat=7",
+            "--stand=North --row=AB --seat=7",
+            "--stand=North --seat=7",
+            "--stand=North --block=0 --seat=1",
+            "--block=0 --row=AA --seat=1",
+            "--block=0 --seat=3")) {
+      TestDeployment.Result result = revokeSeat(options);
+      assertThat(result.exitCode()).as(options).isEqualTo(2);
+      assertThat(result.error()).contains("is not a seat with a ticket");
+    }
+    assertThat(revokeSeat("--stand=North --row=AA --seat=7").error()).contains("several seats");
+    assertThat(deployment.runCommand("ticket", "status").output())
+        .contains("\"revocation_count\":0");
+
+    assertThat(revokeSeat("--stand=north --tier=UPPER --row=aa --seat=07").exitCode()).isZero();
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(401);
+    assertThat(revokeSeat("--block=N2 --row=AA --seat=7").output())
+        .contains("\"already_revoked\":1");
+    assertThat(revokeSeat("--seats=" + writeFile("stand,row,seat\nSÜD,AA,7a\n")).exitCode())
+        .isZero();
+    assertThat(getStatusCode(tokens.get(2))).isEqualTo(401);
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
+    assertThat(revokeSeat("--block=0 --seat=0").exitCode()).isZero();
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(401);
+  }
+
+  @Test
+  void shouldRevokeBothTicketsOfARowOfSeveralLetters() throws Exception {
+    String seats = "Block;Row;Seat\n0;A;1\n0;AA;1\n0;AB;1\n0;AAA;1\n";
+    List<String> tokens = new ArrayList<>(issueTokens(seats, "ticket", "issue"));
+    tokens.addAll(issueTokens(seats, "keygen", "--tickets"));
+
+    assertThat(revokeSeat("--block=0 --row=AA --seat=1").exitCode()).isZero();
+
+    List<Integer> statusCodes = new ArrayList<>();
+    for (String token : tokens) {
+      statusCodes.add(getStatusCode(token));
+    }
+    assertThat(statusCodes).containsExactly(200, 401, 200, 200, 200, 401, 200, 200);
+  }
+
+  @Test
+  void shouldForgetTheSeatsOfAnEarlierMatchAndOfAReplacedSecret() throws Exception {
+    issueTokens(SEATS, "ticket", "issue");
+    issueTokens(SEATS, "keygen", "--tickets");
+    Files.delete(directory.resolve("keys/ticket.secret"));
+    deployment.runCommand("keygen");
+    startNewMatch("--");
+
+    assertThat(revokeSeat("--block=0 --row=A --seat=1").output()).contains("\"invalid\":1");
+  }
+
+  /** Release da272c7e left no record of the seats whose season tickets it wrote. */
+  @Test
+  void shouldRevokeAnEarlierSeasonTicketOnceItsListIsIssuedAgain() throws Exception {
+    byte[] secret = new KeyDirectory(directory.resolve("keys")).readTicketSecret();
+    String token = Ticket.issueTicket(secret, 819_200_001, 0).toToken();
+    assertThat(revokeSeat("--block=0 --row=A --seat=1").exitCode()).isEqualTo(2);
+    assertThat(getStatusCode(token)).isEqualTo(200);
+
+    assertThat(issueTokens(SEATS, "keygen", "--tickets").get(0)).isEqualTo(token);
+
+    assertThat(revokeSeat("--block=0 --row=A --seat=1").exitCode()).isZero();
+    assertThat(getStatusCode(token)).isEqualTo(401);
+  }
+
+  private TestDeployment.Result revokeSeat(String options) {
+    return deployment.runCommand(("ticket revoke " + options).split(" ", -1));
   }
 
   @Test
@@ -272,7 +359,9 @@ class TicketCommandTest {
         "POST tickets | {} | seats",
         "POST tickets | {'seats': [null]} | seats[0]: block must be",
         "POST tickets | {'seats': [{'block': 1, 'seat': 0}]} | block must be an integer from 0 to 0",
-        "POST tickets | {'seats': [{'block': 0, 'row': 'AA', 'seat': 0}]} | row must be one letter",
+        "POST tickets | {'seats': [{'block': 0, 'row': 'ABC', 'seat': 0}]} | row must be one or two letters",
+        "POST tickets/revoke | {'seats': [{'block': 0, 'rows': 'A', 'seat': 0}]} | only the fields",
+        "POST tickets/revoke | {'seats': [{'stand': 'North'}]} | seat must not be empty",
         "POST tickets/revoke | {'seats': [], 'tokens': []} | expected either"
       })
   void shouldRefuseInvalidRequestsAndFans(String route, String json, String expectedError)
@@ -293,7 +382,10 @@ class TicketCommandTest {
     TestDeployment.Result result =
         deployment.runCommand(command, word, output.toString(), "--seats", writeFile(seats));
     assertThat(result.exitCode()).as(result.error()).isZero();
-    return Files.readAllLines(output).stream().skip(1).map(line -> line.split(";", -1)[3]).toList();
+    return Files.readAllLines(output).stream()
+        .skip(1)
+        .map(line -> line.substring(line.lastIndexOf(';') + 1))
+        .toList();
   }
 
   private String writeFile(String text) throws IOException {

@@ -10,14 +10,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.emulator.demo.DemoMatch;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.player.FanServer;
 import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.venue.Seat;
 import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.api.SeasonSeats;
 import org.gareplay.server.dashboard.DashboardServer;
+import org.gareplay.server.origin.entry.IssuedSeat;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
@@ -106,6 +110,12 @@ public final class DemoCommand implements Callable<Integer> {
     output.printf(
         "Starting the origin, the edges, the radio medium and %d phones...%n",
         scenario.getPhoneCount());
+    // An emulated phone's identifier is its index, which is that seat's of block 0.
+    new SeasonSeats(keys)
+        .registerSeats(
+            IntStream.range(0, Math.min(scenario.getPhoneCount(), Seat.SEATS_PER_ROW))
+                .mapToObj(number -> IssuedSeat.createNumberedSeat(0, number))
+                .toList());
     try (ResourceStack resources = new ResourceStack()) {
       Path directory = createTemporaryDirectory(resources);
       DemoMatch match = new DemoMatch(scenario, keys, directory, resources);

@@ -18,9 +18,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.venue.Seat;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.IssuedSeat;
+import org.gareplay.server.origin.entry.SeatName;
 import org.gareplay.server.origin.entry.Upload;
 import org.gareplay.server.transport.Role;
 import org.junit.jupiter.api.Test;
@@ -196,6 +200,14 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(requestApi("GET", "tickets").path("revocation_count").asInt()).isZero();
 
     revokeSeat();
+    assertThat(page.locator("#toast")).containsText("No ticket is known for this seat");
+    SeatName name = new SeatName("north", "", "", "aa", "12");
+    origin
+        .getReplica()
+        .executeCommand(
+            new Command.RegisterSeats(List.of(new IssuedSeat(new Seat(3, 0, 5), name))));
+
+    revokeSeat();
     assertThat(page.locator("#toast")).containsText("The ticket is revoked. If a phone holds it");
     assertThat(requestApi("GET", "tickets").path("revocation_count").asInt()).isPositive();
 
@@ -297,8 +309,8 @@ class DashboardActionTest extends DashboardFixture {
   }
 
   private void revokeSeat() {
-    page.fill("[name=block]", "3");
-    page.fill("[name=row]", "C");
+    page.fill("[name=stand]", "North");
+    page.fill("[name=row]", "AA");
     page.fill("[name=seat]", "12");
     page.click("#revoke-seat button");
   }

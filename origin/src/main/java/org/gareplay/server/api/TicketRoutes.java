@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.access.TicketRegistry;
@@ -18,27 +19,30 @@ import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.IssuedSeat;
+import org.gareplay.server.origin.state.SeatIndex;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
-/** Issues and revokes the tickets of the running match. Issuing stores only replacements. */
+/**
+ * Issues and revokes the tickets of the running match. Issuing stores the seats, not their tokens.
+ */
 public final class TicketRoutes {
   public static final int MAX_ITEM_COUNT = Command.TicketCommand.MAX_SEAT_COUNT;
 
   public static final String REVOKED = "revoked";
   public static final String ALREADY_REVOKED = "already_revoked";
   public static final String INVALID = "invalid";
+  public static final String AMBIGUOUS = "ambiguous";
 
-  /** Leaves room for indented JSON. */
-  private static final int MAX_BODY_BYTES = 256 * MAX_ITEM_COUNT;
+  /** Leaves room for printed names in indented JSON. */
+  private static final int MAX_BODY_BYTES = 1024 * MAX_ITEM_COUNT;
 
-  /** A seat in a request. {@code row} is a number or a string. */
-  public record SeatView(@Nullable Integer block, @Nullable Object row, @Nullable Integer seat) {}
-
-  record IssueRequest(@Nullable List<@Nullable SeatView> seats) {}
+  record IssueRequest(@Nullable List<@Nullable Map<String, @Nullable Object>> seats) {}
 
   record RevokeRequest(
-      @Nullable List<@Nullable SeatView> seats, @Nullable List<@Nullable String> tokens) {}
+      @Nullable List<@Nullable Map<String, @Nullable Object>> seats,
+      @Nullable List<@Nullable String> tokens) {}
 
   record TicketList(String matchId, List<String> tokens) {}
 
@@ -47,11 +51,13 @@ public final class TicketRoutes {
   private final OriginReplica replica;
   private final byte[] secret;
   private final int blockCount;
+  private final SeasonSeats seasonSeats;
 
   public TicketRoutes(OriginReplica replica) throws IOException {
     this.replica = replica;
     secret = replica.getOptions().keys().readTicketSecret();
     blockCount = replica.getOptions().venue().blocks().size();
+    seasonSeats = new SeasonSeats(replica.getOptions().keys());
   }
 
   public void addRoutes(ApiRouter router) {
@@ -73,8 +79,13 @@ public final class TicketRoutes {
 
   private void issueTickets(Context context) throws IOException {
     IssueRequest request = Requests.readJson(context, IssueRequest.class, MAX_BODY_BYTES);
-    List<Seat> seats = parseSeats(Requests.requireField(request.seats(), "seats"));
+    List<IssuedSeat> issuedSeats =
+        parseSeats(
+            Requests.requireField(request.seats(), "seats"),
+            view -> view.parseIssuedSeat(blockCount));
+    List<Seat> seats = issuedSeats.stream().map(IssuedSeat::seat).toList();
     TicketRegistry tickets = getTickets();
+    registerSeats(issuedSeats);
     List<Integer> phoneIds = seats.stream().map(Seat::getMatchPhoneId).toList();
     replica.executeCommand(new Command.IssueTickets(phoneIds));
     List<Integer> serials =
@@ -89,33 +100,75 @@ public final class TicketRoutes {
     context.json(new TicketList(formatMatchId(tickets), tokens));
   }
 
+  private void registerSeats(List<IssuedSeat> seats) throws IOException {
+    SeatIndex requested = new SeatIndex();
+    for (IssuedSeat issued : seats) {
+      requested.checkUniqueTicket(issued.seat());
+      requested.addSeat(issued);
+    }
+    // Another replica may lack these files, so the log also gets the seats that they name.
+    var unused = seasonSeats.querySeats(index -> listNewSeats(index, seats));
+    List<IssuedSeat> newSeats =
+        replica.queryMatch(match -> listNewSeats(match.getAccess().getSeats(), seats));
+    Command.RegisterSeats.divideSeats(newSeats).forEach(replica::executeCommand);
+  }
+
+  private static List<IssuedSeat> listNewSeats(SeatIndex index, List<IssuedSeat> seats) {
+    seats.forEach(issued -> index.checkUniqueTicket(issued.seat()));
+    return seats.stream().filter(issued -> !index.containsName(issued)).toList();
+  }
+
   private void revokeTickets(Context context) throws IOException {
     RevokeRequest request = Requests.readJson(context, RevokeRequest.class, MAX_BODY_BYTES);
-    List<@Nullable SeatView> seats = request.seats();
+    var seats = request.seats();
     List<@Nullable String> tokens = request.tokens();
     List<String> results;
     if (tokens != null && seats == null) {
       results = revokeTokens(tokens);
     } else if (seats != null && tokens == null) {
-      results = revokeSeats(parseSeats(seats));
+      results = revokeSeats(parseSeats(seats, view -> view.parseQuery(blockCount)));
     } else {
       throw new IllegalArgumentException("expected either the field \"tokens\" or \"seats\"");
     }
     context.json(Map.of("results", results));
   }
 
-  private List<String> revokeSeats(List<Seat> seats) {
+  private List<String> revokeSeats(List<SeatView.Query> queries) throws IOException {
+    List<Set<Seat>> matches = findSeats(queries);
+    List<Integer> phoneIds =
+        matches.stream()
+            .filter(seats -> seats.size() == 1)
+            .map(seats -> seats.iterator().next().getSeasonPhoneId())
+            .toList();
     Set<Integer> revokedSeatIds =
-        executeRevocation(
-                new Command.RevokeSeats(seats.stream().map(Seat::getSeasonPhoneId).toList()))
-            .stream()
+        executeRevocation(new Command.RevokeSeats(phoneIds)).stream()
             .map(revocation -> revocation.phoneId() % Ticket.FIRST_MATCH_TICKET_ID)
             .collect(Collectors.toCollection(HashSet::new));
     List<String> results = new ArrayList<>();
-    for (Seat seat : seats) {
-      results.add(revokedSeatIds.remove(seat.getSeasonPhoneId()) ? REVOKED : ALREADY_REVOKED);
+    for (Set<Seat> seats : matches) {
+      if (seats.size() == 1) {
+        boolean revoked = revokedSeatIds.remove(seats.iterator().next().getSeasonPhoneId());
+        results.add(revoked ? REVOKED : ALREADY_REVOKED);
+      } else {
+        results.add(seats.isEmpty() ? INVALID : AMBIGUOUS);
+      }
     }
     return results;
+  }
+
+  /** Returns, for each query, its seats that have a season ticket or one of this match. */
+  private List<Set<Seat>> findSeats(List<SeatView.Query> queries) throws IOException {
+    List<Set<Seat>> matches = seasonSeats.querySeats(index -> findSeats(queries, index));
+    List<Set<Seat>> loggedMatches =
+        replica.queryMatch(match -> findSeats(queries, match.getAccess().getSeats()));
+    for (int index = 0; index < matches.size(); index++) {
+      matches.get(index).addAll(loggedMatches.get(index));
+    }
+    return matches;
+  }
+
+  private static List<Set<Seat>> findSeats(List<SeatView.Query> queries, SeatIndex index) {
+    return queries.stream().map(query -> query.findSeats(index)).toList();
   }
 
   private List<String> revokeTokens(List<@Nullable String> tokens) {
@@ -163,24 +216,18 @@ public final class TicketRoutes {
     return tickets;
   }
 
-  private List<Seat> parseSeats(List<@Nullable SeatView> views) {
+  private static <T> List<T> parseSeats(
+      List<@Nullable Map<String, @Nullable Object>> views, Function<SeatView, T> parser) {
     checkItemCount("seats", views.size());
-    List<Seat> seats = new ArrayList<>();
-    for (SeatView view : views) {
+    List<T> seats = new ArrayList<>();
+    for (Map<String, @Nullable Object> fields : views) {
       try {
-        seats.add(parseSeat(view == null ? new SeatView(null, null, null) : view));
+        seats.add(parser.apply(new SeatView(fields == null ? Map.of() : fields)));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("seats[" + seats.size() + "]: " + e.getMessage(), e);
       }
     }
     return seats;
-  }
-
-  private Seat parseSeat(SeatView view) {
-    return new Seat(
-        Seat.parseIndex("block must be", Objects.toString(view.block(), ""), blockCount),
-        Seat.parseRow(Objects.toString(view.row(), "")),
-        Seat.parseIndex("seat must be", Objects.toString(view.seat(), ""), Seat.SEATS_PER_ROW));
   }
 
   private static void checkItemCount(String field, int count) {

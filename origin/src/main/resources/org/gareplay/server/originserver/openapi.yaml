@@ -428,13 +428,13 @@ paths:
                 seats: {$ref: "#/components/schemas/Seats"}
       responses:
         "200":
-          description: One result for each token or seat, in order. A seat is already_revoked until its replacement is issued.
+          description: One result for each token or seat, in order. A seat is already_revoked until its replacement is issued, invalid if it has no known ticket, and ambiguous if several seats match. The last two revoke nothing.
           content:
             application/json:
               schema:
                 type: object
                 properties:
-                  results: {type: array, items: {enum: [revoked, already_revoked, invalid]}}
+                  results: {type: array, items: {enum: [revoked, already_revoked, invalid, ambiguous]}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/keys/rotate:
     post:
@@ -606,11 +606,19 @@ components:
       items:
         type: object
         additionalProperties: false
-        required: [block, seat]
+        description: >-
+          To issue, block and seat are required, or venue_block and venue_seat; the other fields are then any printed text.
+          To revoke, seat and enough other fields to identify it are required, or venue_block and venue_seat.
+          Letter case and leading zeros are ignored.
         properties:
-          block: {type: integer, description: An index into the venue file's blocks.}
-          row: {oneOf: [{type: integer}, {type: string}], description: "0 to 199, or one letter."}
-          seat: {type: integer, minimum: 0, maximum: 999}
+          stand: {oneOf: [{type: integer}, {type: string}]}
+          tier: {oneOf: [{type: integer}, {type: string}]}
+          section: {oneOf: [{type: integer}, {type: string}], description: The printed block if that is not the index.}
+          block: {oneOf: [{type: integer}, {type: string}], description: "An index into the venue file's blocks; to revoke, also a printed block or section."}
+          row: {oneOf: [{type: integer}, {type: string}], description: "0 to 199, one or two letters, or three equal ones."}
+          seat: {oneOf: [{type: integer}, {type: string}], description: 0 to 999.}
+          venue_block: {oneOf: [{type: integer}, {type: string}], description: The block index that plan assigned.}
+          venue_seat: {oneOf: [{type: integer}, {type: string}], description: The seat index that plan assigned.}
     Name:
       type: string
       description: At most 48 characters for a stream or an operator, and 80 for a clip.

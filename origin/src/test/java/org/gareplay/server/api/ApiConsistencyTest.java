@@ -76,6 +76,7 @@ class ApiConsistencyTest {
     OriginApiClient client = new OriginApiClient(origins.venue, origins.keys);
     origins.isolatedIds.add(0);
     String seasonToken = origins.issueTicket(7);
+    issueTicket(7);
     revokeTickets("{'seats':[{'block':0,'seat':7}]}");
     String replacement = issueTicket(7);
     int missedNumber = origins.publishRecording("live", recording).get(0).segment().number();
@@ -266,6 +267,8 @@ class ApiConsistencyTest {
   @Test
   void shouldRevokeASeatAgainOnlyAfterItsReplacement() throws Exception {
     String request = "{'seats':[{'block':0,'seat':2},{'block':0,'seat':2}]}";
+    assertThat(revokeTickets(request)).containsOnly("invalid");
+    issueTicket(2);
     assertThat(revokeTickets(request)).containsExactly("revoked", "already_revoked");
     assertThat(revokeTickets(request)).containsOnly("already_revoked");
 

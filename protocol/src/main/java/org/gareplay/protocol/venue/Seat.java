@@ -1,28 +1,61 @@
 package org.gareplay.protocol.venue;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * A numbered seat. Its phone identifiers depend on nothing else, so a seat gets the same ticket
- * from every list, and two seats never share one.
+ * from every list. Only seats in rows of several letters can share them; see {@link #SLOT_COUNT}.
  *
- * @param row 0 to 199, followed by the rows A to Z
+ * @param row an index into 0 to 199, A to Z, AA to ZZ, the other pairs of letters, and AAA to ZZZ
  */
 public record Seat(int block, int row, int number) {
   public static final int SEATS_PER_ROW = 1000;
 
-  /** With the letters, this keeps identifiers below {@link Ticket#FIRST_MATCH_TICKET_ID}. */
   private static final int NUMBERED_ROW_COUNT = 200;
+  private static final int SHORT_ROW_COUNT = NUMBERED_ROW_COUNT + 26;
+  private static final List<String> LETTERED_ROWS = listLetteredRows();
+  private static final int LONG_ROW_COUNT = LETTERED_ROWS.size() - 26;
+  private static final int FIRST_SLOT = SHORT_ROW_COUNT * VenueMap.MAX_BLOCK_COUNT;
+
+  /**
+   * The rows' worth of identifiers that remain below {@link Ticket#FIRST_MATCH_TICKET_ID}. Rows of
+   * several letters wrap around in them. They all differ in up to 105 blocks, and AA to AZ and BB
+   * to ZZ do in up to 1,376.
+   */
+  private static final int SLOT_COUNT = Ticket.FIRST_MATCH_TICKET_ID / SEATS_PER_ROW - FIRST_SLOT;
 
   private static final Pattern INTEGER = Pattern.compile("[0-9]{1,9}");
-  private static final Pattern LETTER = Pattern.compile("[A-Za-z]");
 
-  /** Parses a number or a letter. A seat without a row is in row 0. */
-  public static int parseRow(String text) {
-    if (LETTER.matcher(text).matches()) {
-      return NUMBERED_ROW_COUNT + Character.toUpperCase(text.charAt(0)) - 'A';
+  private static List<String> listLetteredRows() {
+    List<String> letters = new ArrayList<>();
+    for (char letter = 'A'; letter <= 'Z'; letter++) {
+      letters.add(String.valueOf(letter));
     }
-    return text.isEmpty() ? 0 : parseIndex("row must be one letter or", text, NUMBERED_ROW_COUNT);
+    Set<String> rows = new LinkedHashSet<>(letters);
+    letters.forEach(letter -> rows.add(letter + letter));
+    letters.forEach(first -> letters.forEach(second -> rows.add(first + second)));
+    letters.forEach(letter -> rows.add(letter + letter + letter));
+    return new ArrayList<>(rows);
+  }
+
+  /** Parses a number or letters. A seat without a row is in row 0. */
+  public static int parseRow(String text) {
+    if (text.isEmpty()) {
+      return 0;
+    }
+    int letteredIndex =
+        Character.isDigit(text.charAt(0))
+            ? -1
+            : LETTERED_ROWS.indexOf(text.toUpperCase(Locale.ROOT));
+    return letteredIndex >= 0
+        ? NUMBERED_ROW_COUNT + letteredIndex
+        : parseIndex(
+            "row must be one or two letters, three equal ones, or", text, NUMBERED_ROW_COUNT);
   }
 
   /** Parses an integer below {@code count}. An error message starts with {@code errorPrefix}. */
@@ -39,11 +72,20 @@ public record Seat(int block, int row, int number) {
   public String formatRow() {
     return row < NUMBERED_ROW_COUNT
         ? String.valueOf(row)
-        : String.valueOf((char) ('A' + row - NUMBERED_ROW_COUNT));
+        : LETTERED_ROWS.get(row - NUMBERED_ROW_COUNT);
+  }
+
+  /** Names the seat in a message. */
+  public String describeSeat() {
+    return "block " + block + ", row " + formatRow() + ", seat " + number;
   }
 
   public int getSeasonPhoneId() {
-    return (row * VenueMap.MAX_BLOCK_COUNT + block) * SEATS_PER_ROW + number;
+    int slot =
+        row < SHORT_ROW_COUNT
+            ? row * VenueMap.MAX_BLOCK_COUNT + block
+            : FIRST_SLOT + (block * LONG_ROW_COUNT + row - SHORT_ROW_COUNT) % SLOT_COUNT;
+    return slot * SEATS_PER_ROW + number;
   }
 
   public int getMatchPhoneId() {

@@ -17,6 +17,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param replacedPhoneIds the revoked match tickets whose replacements are issued
  * @param permanent whether the season tickets among {@code revocations} stay revoked in later
  *     matches
+ * @param issuedSeats the seats that get their first tickets of this match
  */
 @SuppressWarnings("ArrayRecordComponent")
 public // The array keeps the secret out of toString.
@@ -25,7 +26,17 @@ record AccessChange(
     int releasedEpoch,
     List<Revocation> revocations,
     List<Integer> replacedPhoneIds,
-    boolean permanent) {
+    boolean permanent,
+    List<IssuedSeat> issuedSeats) {
+  public AccessChange(
+      byte[] secret,
+      int releasedEpoch,
+      List<Revocation> revocations,
+      List<Integer> replacedPhoneIds,
+      boolean permanent) {
+    this(secret, releasedEpoch, revocations, replacedPhoneIds, permanent, List.of());
+  }
+
   public AccessChange(byte[] secret, int releasedEpoch, List<Revocation> revocations) {
     this(secret, releasedEpoch, revocations, List.of(), false);
   }
@@ -49,7 +60,10 @@ record AccessChange(
         releasedEpoch,
         revocations,
         replacedPhoneIds,
-        entryVersion >= 4 ? in.readBoolean() : isByToken(revocations));
+        entryVersion >= 4 ? in.readBoolean() : isByToken(revocations),
+        entryVersion >= 5
+            ? in.readList(Command.TicketCommand.MAX_SEAT_COUNT, IssuedSeat::readFrom)
+            : List.of());
   }
 
   /** In version 3, the revocation of a seat always names both of its tickets. */
@@ -75,6 +89,7 @@ record AccessChange(
         .writeInt16(releasedEpoch)
         .writeList(revocations, Revocation::writeRevocation)
         .writeList(replacedPhoneIds, WireWriter::writeInt32)
-        .writeBoolean(permanent);
+        .writeBoolean(permanent)
+        .writeList(issuedSeats, IssuedSeat::writeSeat);
   }
 }

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin.entry;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -62,6 +63,7 @@ public sealed interface Command {
       case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 33 -> new RetireFirstKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      case 34 -> new RegisterSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, IssuedSeat::readFrom));
       case 40 ->
           new CutMoment(
               in.readString(),
@@ -462,6 +464,30 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(31).writeList(seasonPhoneIds, WireWriter::writeInt32);
+    }
+  }
+
+  /** Records that these seats have tickets of this match. */
+  record RegisterSeats(List<IssuedSeat> seats) implements TicketCommand {
+    /** Leaves room in a log entry for its deadlines and one more seat. */
+    private static final int BATCH_BYTES = 9000;
+
+    /** Returns commands that each fit in one log entry. */
+    public static List<RegisterSeats> divideSeats(List<IssuedSeat> seats) {
+      List<RegisterSeats> commands = new ArrayList<>();
+      for (int start = 0, end = 0; start < seats.size(); start = end) {
+        WireWriter batch = new WireWriter();
+        while (end < seats.size() && batch.getSize() < BATCH_BYTES) {
+          IssuedSeat.writeSeat(batch, seats.get(end++));
+        }
+        commands.add(new RegisterSeats(seats.subList(start, end)));
+      }
+      return commands;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(34).writeList(seats, IssuedSeat::writeSeat);
     }
   }
 

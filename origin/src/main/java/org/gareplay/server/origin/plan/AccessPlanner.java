@@ -69,6 +69,15 @@ public final class AccessPlanner {
     if (!access.hasKeys()) {
       throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has not begun yet");
     }
+    if (command instanceof Command.RegisterSeats registration) {
+      return new AccessChange(
+          new byte[0],
+          access.getReleasedEpoch(),
+          List.of(),
+          List.of(),
+          false,
+          registration.seats());
+    }
     if (command instanceof Command.IssueTickets issue) {
       return planReplacements(issue.phoneIds());
     }

@@ -282,8 +282,9 @@ public final class CommandService {
       return new CommandResult(Status.OK, clip == null ? "" : clip.name());
     }
     checkSpace(/* withBlob= */ false);
+    // The audit log gets the IssueTickets that follows a registration.
     proposeChange(
-        actor == null
+        actor == null || command instanceof Command.RegisterSeats
             ? change
             : change.withAudit(AuditNotes.describeCommand(actor, command, clip)));
     return null;

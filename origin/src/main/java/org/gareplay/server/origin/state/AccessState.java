@@ -38,6 +38,7 @@ public final class AccessState {
   private final NavigableMap<Integer, List<Revocation>> revocationsByLogIndex = new TreeMap<>();
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private final Map<Integer, Integer> issuedSerialsByPhoneId = new HashMap<>();
+  private final SeatIndex seats = new SeatIndex();
   private final Set<Integer> permanentPhoneIds = new HashSet<>();
 
   /** What this replica carries from earlier matches, and the log does not hold yet. */
@@ -109,6 +110,7 @@ public final class AccessState {
       markKeyExposed(entry.timeMs());
     }
     tickets.addRevocations(revocations);
+    change.issuedSeats().forEach(seats::addSeat);
     change.replacedPhoneIds().forEach(this::markReplaced);
     revocationCount += revocations.size();
     revocationsByLogIndex.put(logIndex, revocations);
@@ -187,6 +189,11 @@ public final class AccessState {
   /** Returns the serial of the latest match ticket of {@code phoneId} that anybody may hold. */
   public int getIssuedSerial(int phoneId) {
     return issuedSerialsByPhoneId.getOrDefault(phoneId, 0);
+  }
+
+  /** Returns the seats that were issued tickets of this match. */
+  public SeatIndex getSeats() {
+    return seats;
   }
 
   public int getRevocationCount() {
