@@ -1,8 +1,10 @@
 package org.gareplay.server.ingest;
 
+import com.sun.jna.Platform;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +51,14 @@ public record CameraInput(
   private static final Pattern PICTURE_WITH_PERCENT_SIGN =
       Pattern.compile("(?is).*%.*\\.(png|jpe?g|bmp|tiff?|webp)");
 
-  /** Outlasts a multiplex's first audio packet, so that its sender need not be disconnected. */
-  private static final List<String> SRT_PROBE_OPTIONS = List.of("-analyzeduration", "600000");
+  private static final Pattern BYTE_STREAM_SCHEME =
+      Pattern.compile("tcp|tls|unix|udp|udplite|srt|rtmp\\w*|https?");
+
+  /** These demuxers make their own connections. */
+  private static final List<String> CONNECTING_FORMATS =
+      List.of("hls", "dash", "image2", "concat", "rtsp", "rtp", "sdp");
+
+  private static final Pattern MANIFEST = Pattern.compile("(?is)[^?#]*\\.(m3u8|mpd)([?#].*)?");
 
   /** The limits of SRTO_PASSPHRASE. */
   private static final int MIN_PASSPHRASE_BYTES = 10;
@@ -66,7 +74,7 @@ public record CameraInput(
     return stallTimeout.plusNanos(1000 * FragmentTracker.MAX_FRAGMENT_US);
   }
 
-  /** Returns the URL of the {@link RtmpListener} that feeds ffmpeg's standard input, if any. */
+  /** Returns the URL of the {@link RtmpListener} that accepts the senders, if any. */
   @Nullable InputUrl findRtmpListenerUrl() {
     InputUrl url = InputUrl.parseUrl(location);
     return listen && url != null && url.getScheme().equals("rtmp") ? url : null;
@@ -110,19 +118,22 @@ public record CameraInput(
       input =
           resolveUrl(url, options)
               .withOptions(Input.LOW_DELAY_OPTIONS)
-              .withOptions(url.getScheme().equals("srt") ? SRT_PROBE_OPTIONS : List.of())
-              .withOptions("mpeg".equals(ffmpegFormat) ? Input.PROGRAM_STREAM_OPTIONS : List.of())
               .withDecoderOptions(AspectRatioOptions.getOptions());
     } else if (file.exists() || ffmpegFormat != null) {
+      boolean pipe = isNamedPipe(file);
       input =
           Input.ofStream(location, true, options, location)
+              .withConnection(List.of(), pipe)
               .withOptions(Input.LOW_DELAY_OPTIONS)
               .withDecoderOptions(AspectRatioOptions.getOptions())
-              .withStallTimeout(stallTimeout, /* passive= */ false);
+              .withStallTimeout(stallTimeout, /* passive= */ pipe);
     } else {
       // A URL without its scheme still has its password.
       String name = location.replaceFirst(":.*@", ":***@");
       throw new InvalidVideoException("cannot read " + name + " as a video: No such file");
+    }
+    if (ffmpegFormat != null && input.relayed()) {
+      checkFormat(ffmpegFormat);
     }
     if (audioTrack == null) {
       input = input.withAudio(input.audioStream(), channels);
@@ -131,7 +142,24 @@ public record CameraInput(
     }
     return input
         .withVideo(null)
-        .withDecoderOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
+        .withDecoderOptions(loop && seekable ? List.of(Input.LOOP_OPTION, "-1") : List.of());
+  }
+
+  private static boolean isNamedPipe(File file) throws IOException {
+    // These are S_IFMT and S_IFIFO.
+    return !Platform.isWindows()
+        && file.exists()
+        && ((int) Files.getAttribute(file.toPath(), "unix:mode") & 0xf000) == 0x1000;
+  }
+
+  /** The decoder would report a mistake only once a sender has connected. */
+  private static void checkFormat(String format) throws IOException {
+    try (FfmpegProcess process = new FfmpegProcess("ffmpeg", List.of("-h", "demuxer=" + format))) {
+      String help = new String(process.getStandardOutput().readAllBytes(), StandardCharsets.UTF_8);
+      if (!help.startsWith("Demuxer")) {
+        throw new InvalidVideoException("--format " + format + " is no input format of ffmpeg");
+      }
+    }
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {
@@ -147,10 +175,10 @@ public record CameraInput(
       checkAuthentication(url);
     }
     if (findRtmpListenerUrl() != null) {
-      return Input.ofStream(url.getName(), true, List.of("-f", "flv"), "pipe:0")
+      return Input.ofStream(url.getName(), true, List.of("-f", "flv"), url.getName())
           .withStallTimeout(stallTimeout, passive);
     }
-    List<String> options = new ArrayList<>(formatOptions);
+    List<String> options = new ArrayList<>();
     if (LISTENER_SCHEMES.contains(scheme)) {
       // The format is unknown yet, so only the decoder can tell a stall from a long MP4 fragment.
       long pauseUs = scheme.equals("rtmp") ? 0 : FragmentTracker.MAX_IRREGULAR_FRAGMENT_US;
@@ -174,7 +202,12 @@ public record CameraInput(
     // Whether ffmpeg decodes a passphrase in the URL depends on its version.
     options.addAll(passphrase == null ? List.of() : List.of("-passphrase", passphrase));
     String address = passphrase == null ? location : url.removeParameter("passphrase");
-    return Input.ofStream(url.getName(), true, options, address)
+    boolean byteStream =
+        BYTE_STREAM_SCHEME.matcher(scheme).matches()
+            && !(scheme.startsWith("http") && MANIFEST.matcher(location).matches())
+            && (ffmpegFormat == null || !CONNECTING_FORMATS.contains(ffmpegFormat));
+    return Input.ofStream(url.getName(), true, formatOptions, address)
+        .withConnection(options, byteStream)
         .withStallTimeout(stallTimeout, passive);
   }
 

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,11 +21,8 @@ final class Decoder implements AutoCloseable {
   /** Stereo, 16 bits. */
   static final int BYTES_PER_SAMPLE = 4;
 
-  static final String UNUSABLE_AUDIO = " has audio that ffmpeg cannot decode";
-  static final String UNTYPED_AUDIO = " declares a track whose codec takes a longer probe";
   static final String MISSING_SEGMENTS = " lacks the segments that ffmpeg requests";
   static final String SEVERAL_VARIANTS = " has several variants";
-  static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
   static final Duration FIRST_PICTURE_TIMEOUT = Duration.ofSeconds(15);
@@ -54,7 +50,6 @@ final class Decoder implements AutoCloseable {
   private final Source parts;
   private final VideoFormat format;
   private final OverlapFilter overlap = new OverlapFilter();
-  private final AtomicInteger audioHash = new AtomicInteger();
 
   /** Null before the first part, and between two parts. */
   private @Nullable Part part;
@@ -72,7 +67,8 @@ final class Decoder implements AutoCloseable {
 
   private boolean pictureDecoded;
   private boolean missingAudioReported;
-  private boolean wrongPassphraseReported;
+  private boolean audioUnusable;
+  private boolean audioExpected;
   private long maxPauseUs;
 
   /** Since the latest picture. */
@@ -80,7 +76,7 @@ final class Decoder implements AutoCloseable {
 
   private long waitedNs;
   private long frameWaitNs;
-  private TrackMonitor tracks = new TrackMonitor(/* audioSelected= */ false);
+  private @Nullable TrackMonitor tracks;
   private long earliestTimestampUs = Long.MAX_VALUE;
   private volatile long decodedUs;
   private volatile boolean audioMapped = true;
@@ -88,7 +84,6 @@ final class Decoder implements AutoCloseable {
   private volatile boolean exhausted;
   private volatile boolean premature;
   private volatile boolean truncated;
-  private volatile List<String> latmIds = List.of();
   private @Nullable Duration stallTimeout;
   private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
@@ -111,6 +106,11 @@ final class Decoder implements AutoCloseable {
       parts.close();
       throw e;
     }
+  }
+
+  static InvalidVideoException createTimeoutError(Input input, Duration timeout) {
+    return new InvalidVideoException(
+        input.name() + " sent no picture for " + timeout.toMillis() / 1000.0 + " s");
   }
 
   /** Limits the time until the end of the input. */
@@ -156,34 +156,26 @@ final class Decoder implements AutoCloseable {
     return ended;
   }
 
-  /** Returns a value that changes when the input's audio tracks may have changed. */
-  int getAudioHash() {
-    return audioHash.get();
-  }
-
-  /** Returns whether the sound is that of the selected track. Valid after the first frame. */
-  boolean isAudioMapped() {
-    return audioMapped;
-  }
-
   /** Returns whether the latest frame's part has the selected audio track. */
   boolean hasAudio() {
     DecoderProcess current = process;
     return current != null && current.getInput().findsAudio(source) && audioMapped;
   }
 
-  /** Returns whether ffmpeg has exited by itself, and not for a stall or a change of tracks. */
-  boolean isExhausted() {
-    return exhausted;
+  /** Returns whether the latest frame's part has audio, or a later one may. */
+  boolean expectsAudio() {
+    return audioExpected || hasAudio();
   }
 
-  boolean hasEndedPrematurely() {
-    return premature;
+  /** Returns whether all bytes that a server has declared have been decoded. */
+  boolean isComplete() {
+    return exhausted && parts.hasSize() && !hasEndedPrematurely() && !source.isSegmented();
   }
 
   /** Returns whether a recording provably lacks its end. */
   boolean isTruncated() {
-    return truncated || (premature && (source.sizeKnown() || source.isSegmented()));
+    return truncated
+        || (hasEndedPrematurely() && (hasSize() || source.isSegmented() || parts.isRecording()));
   }
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
@@ -216,12 +208,12 @@ final class Decoder implements AutoCloseable {
     if (parts.isRecording()) {
       return true;
     }
-    if (!input.url().startsWith("http") || source.durationUs() == 0) {
+    if (!input.isHttp() || source.durationUs() == 0) {
       return false;
     }
     long excessUs = decodedUs - source.durationUs();
     // A live stream may declare a placeholder size, which it never reaches.
-    return (source.sizeKnown() && !(premature && excessUs > MAX_DURATION_ERROR_US))
+    return (hasSize() && !(hasEndedPrematurely() && excessUs > MAX_DURATION_ERROR_US))
         || source.isSegmented()
         || (!source.fragmentBrand()
             && (ended ? Math.abs(excessUs) : excessUs) <= MAX_DURATION_ERROR_US);
@@ -232,12 +224,7 @@ final class Decoder implements AutoCloseable {
     return isFinite()
         && (parts.isRecording()
             || source.isSegmented()
-            || (source.sizeKnown() && decodedUs - source.durationUs() <= MAX_DURATION_ERROR_US));
-  }
-
-  /** Returns the MPEG-TS PIDs that are declared as AAC in LATM, once the input is open. */
-  List<String> getLatmIds() {
-    return latmIds;
+            || (hasSize() && decodedUs - source.durationUs() <= MAX_DURATION_ERROR_US));
   }
 
   /**
@@ -270,18 +257,23 @@ final class Decoder implements AutoCloseable {
     closeProcess();
   }
 
+  /** Returns whether the input has a length in bytes, and a duration. */
+  private boolean hasSize() {
+    return source.sizeKnown() || (parts.hasSize() && source.durationUs() > 0);
+  }
+
+  private boolean hasEndedPrematurely() {
+    return premature || parts.isTruncated();
+  }
+
   /** Handles one event, and returns the frame that is due after it, if any. */
   private @Nullable Frame readPartFrame(Part current, DecoderProcess decoder) throws IOException {
     DecoderLog.Event event = takeEvent(decoder);
     if (event == null) {
-      exhausted = true;
-      decoder.checkExit();
-      exhausted = false;
-      overlap.endPart(current.getCutUs());
-      part = null;
+      endPart(current, decoder);
       return null;
     }
-    byte[] bytes = handleEvent(event, decoder);
+    byte[] bytes = handleEvent(event, current, decoder);
     if (bytes == null) {
       return null;
     }
@@ -292,6 +284,26 @@ final class Decoder implements AutoCloseable {
     current.releaseContent();
     overlap.addPicture(frame, current.getCutUs());
     return overlap.pollPicture();
+  }
+
+  private void endPart(Part current, DecoderProcess decoder) throws IOException {
+    try {
+      decoder.checkExit();
+    } catch (InvalidVideoException e) {
+      // The fault may lie in a track that has been replaced.
+      if (stallTimeout == null || isFinite() || !current.isReplaced()) {
+        throw e;
+      }
+      LOGGER.atWarn().addKeyValue("reason", e.getMessage()).log("continuing with the new tracks");
+    }
+    overlap.endPart(current.getCutUs());
+    skipPart(current);
+  }
+
+  private void skipPart(Part current) {
+    current.releaseContent();
+    closeProcess();
+    part = null;
   }
 
   /** Returns false at the end of the input. */
@@ -305,6 +317,8 @@ final class Decoder implements AutoCloseable {
     previousPartEndUs = getIndexedEndUs();
     partCount++;
     partContinuous = next.continuesTimestamps();
+    audioExpected = next.expectsAudio();
+    audioUnusable = false;
     return startProcess(next, next.getInput());
   }
 
@@ -318,7 +332,7 @@ final class Decoder implements AutoCloseable {
     process = started;
     part = next;
     limitProcess();
-    tracks = new TrackMonitor(partInput.audioStream() != null);
+    tracks = next.isSplit() ? null : new TrackMonitor(partInput.audioStream() != null);
     audioMapped = true;
     pictureDecoded = false;
     waitedNs = 0;
@@ -361,8 +375,7 @@ final class Decoder implements AutoCloseable {
     try {
       return decoder.takeEvent(limit.toNanos() - waitedNs);
     } catch (TimeoutException e) {
-      throw new InvalidVideoException(
-          input.name() + " sent no picture for " + limit.toMillis() / 1000.0 + " s");
+      throw createTimeoutError(input, limit);
     } finally {
       long elapsedNs = System.nanoTime() - startNs;
       waitedNs += elapsedNs;
@@ -371,9 +384,9 @@ final class Decoder implements AutoCloseable {
   }
 
   /** Returns the frame that {@code event} announces, if any. */
-  private byte @Nullable [] handleEvent(DecoderLog.Event event, DecoderProcess decoder)
-      throws IOException {
-    String problem = tracks.findProblem(event);
+  private byte @Nullable [] handleEvent(
+      DecoderLog.Event event, Part current, DecoderProcess decoder) throws IOException {
+    String problem = tracks == null ? null : tracks.findProblem(event);
     if (problem != null && stallTimeout != null && !isFinite()) {
       throw new InvalidVideoException(input.name() + problem);
     }
@@ -396,11 +409,13 @@ final class Decoder implements AutoCloseable {
       return new byte[0];
     }
     if (event instanceof DecoderLog.Opened opened) {
-      handleOpening(opened.source(), decoder);
-    } else if (event instanceof DecoderLog.WrongPassphrase) {
-      reportWrongPassphrase();
-    } else if (event instanceof DecoderLog.UnusableAudio && stallTimeout != null) {
-      throw new InvalidVideoException(input.name() + UNUSABLE_AUDIO);
+      handleOpening(opened.source(), current, decoder);
+    } else if (event instanceof DecoderLog.UnusableAudio
+        && stallTimeout != null
+        && !audioUnusable) {
+      audioUnusable = true;
+      reportSilence(input.name() + " has audio that ffmpeg cannot decode");
+      startProcess(current, decoder.getInput().withAudio(null, input.audioChannels()));
     } else if (event instanceof DecoderLog.PrematureEnd end) {
       premature = true;
       truncated = truncated || end.truncated();
@@ -410,19 +425,21 @@ final class Decoder implements AutoCloseable {
       audioMapped = false;
     } else if (event instanceof DecoderLog.MissingChannel) {
       reportMissingAudio("channel");
-    } else if (event instanceof DecoderLog.UndeclaredAudio
-        || event instanceof DecoderLog.ProgramChange) {
-      audioHash.incrementAndGet();
+    } else if (audioUnusable
+        && !decoder.isPiped()
+        && (event instanceof DecoderLog.UndeclaredAudio
+            || event instanceof DecoderLog.ProgramChange)) {
+      throw new InvalidVideoException(input.name() + " has changed its audio tracks");
     } else if (event instanceof DecoderLog.Forgery) {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
     return null;
   }
 
-  private void handleOpening(SourceDescription description, DecoderProcess decoder)
+  private void handleOpening(SourceDescription description, Part current, DecoderProcess decoder)
       throws IOException {
     if (!parts.acceptPart(description)) {
-      part = null;
+      skipPart(current);
       return;
     }
     source = description;
@@ -431,18 +448,28 @@ final class Decoder implements AutoCloseable {
     if (partInput.videoStream() == null && source.isSegmented() && source.videoCount() > 1) {
       throw new InvalidVideoException(input.name() + SEVERAL_VARIANTS);
     }
-    latmIds = log.listLatmIds();
     boolean untyped =
         stallTimeout != null
+            && tracks != null
             && partInput.audioStream() != null
             && log.mayHideAudioTrack(Math.max(1, partInput.audioTrack()), input.listening());
-    if (untyped && !partInput.hasProgramStreamProbe()) {
-      throw new InvalidVideoException(input.name() + UNTYPED_AUDIO);
+    if (untyped && !partInput.options().containsAll(Input.LONG_PROBE_OPTIONS)) {
+      List<String> latmOptions =
+          log.listLatmIds().stream().flatMap(id -> Input.listLatmOptions(id).stream()).toList();
+      startProcess(
+          current, partInput.withOptions(Input.LONG_PROBE_OPTIONS).withDecoderOptions(latmOptions));
+      return;
+    }
+    if (input.isHttp()
+        && source.isPicture()
+        && partInput.decoderOptions().contains(Input.LOOP_OPTION)) {
+      // ffmpeg would request each frame anew, whereas the Pipeline repeats it.
+      startProcess(current, partInput.withoutDecoderOption(Input.LOOP_OPTION));
+      return;
     }
     if ((untyped || partInput.selectsAudioTrack()) && !partInput.findsAudio(source)) {
       reportMissingAudio("track");
     }
-    audioHash.set(log.getAudioHash());
     Duration configured = input.stallTimeout();
     if (configured != null) {
       // The wait for a listener's sender does not count.
@@ -464,26 +491,16 @@ final class Decoder implements AutoCloseable {
     }
   }
 
-  private void reportWrongPassphrase() throws InvalidVideoException {
-    if (!input.listening()) {
-      throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
-    }
-    if (!wrongPassphraseReported) {
-      wrongPassphraseReported = true;
-      LOGGER
-          .atWarn()
-          .addKeyValue("input", input.name())
-          .log(
-              "refused a sender with another passphrase; this URL is percent-decoded, and + is a space");
-    }
-  }
-
   /** A live source goes on with silence, because a new connection would interrupt its video. */
   private void reportMissingAudio(String part) throws InvalidVideoException {
     String problem = input.name() + " lacks the selected audio " + part;
     if (stallTimeout == null) {
       throw new InvalidVideoException(problem);
     }
+    reportSilence(problem);
+  }
+
+  private void reportSilence(String problem) {
     if (!missingAudioReported) {
       missingAudioReported = true;
       LOGGER.atWarn().addKeyValue("reason", problem).log("publishing video without sound");

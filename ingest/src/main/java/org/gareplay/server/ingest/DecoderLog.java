@@ -37,7 +37,6 @@ final class DecoderLog {
               + "|color_trc:(?<transfer>arib-std-b67|smpte2084|\\w)"
               + "|config in time_base: [\\d/]+, frame_rate: (?<frames>\\d{1,9})/(?<seconds>\\d{1,9})");
   private static final String NEW_AUDIO = "New audio stream ";
-  private static final String NEW_VIDEO = "New video stream ";
 
   /** The wordings of ffmpeg 5 and of ffmpeg 6.1 and later. */
   private static final Pattern DECODING_ERROR =
@@ -85,10 +84,6 @@ final class DecoderLog {
   private static final String MISSING_DASH_SEGMENT = "[warning] Failed to open fragment";
   private static final String FRAGMENT_HEADER = ", using it for dts";
 
-  /** libsrt writes to standard error itself. */
-  private static final Pattern SRT_REJECTION =
-      Pattern.compile("REJECT.{0,40}(Incorrect passphrase|Password required)");
-
   /** Something that the decoder has reported. */
   sealed interface Event {}
 
@@ -128,14 +123,8 @@ final class DecoderLog {
   /** The next samples of raw audio. */
   record Sound(long timestampUs, int sampleCount) implements Event {}
 
-  /** An audio track that the header did not declare, which only a new connection can decode. */
+  /** An audio track that the header did not declare, which only a new process can decode. */
   record UndeclaredAudio() implements Event {}
-
-  /** The same for a video track. */
-  record UndeclaredVideo() implements Event {}
-
-  /** An SRT handshake has failed because the two passphrases differ. */
-  record WrongPassphrase() implements Event {}
 
   /** The log has too many imitations of a frame's report. */
   record Forgery() implements Event {}
@@ -151,11 +140,6 @@ final class DecoderLog {
   private int untypedLatmIndex = Integer.MAX_VALUE;
 
   private boolean untypedPrivateTrack;
-  private int programCount;
-  private boolean unreadVideo;
-  private boolean headerRead;
-  private boolean trackAddedAfterHeader;
-  private int audioHash;
   private int wrongNonceCount;
 
   /** Since the latest missing DASH segment. */
@@ -170,11 +154,6 @@ final class DecoderLog {
 
   DecoderLog(Consumer<Event> listener) {
     this.listener = listener;
-  }
-
-  /** Identifies the audio tracks' codecs and layouts, once {@link Opened} has been reported. */
-  int getAudioHash() {
-    return audioHash;
   }
 
   /** Returns whether the open input has subtitles or data, such as a timecode or chapters. */
@@ -194,14 +173,6 @@ final class DecoderLog {
   boolean mayHideAudioTrack(int number, boolean listening) {
     return untypedLatmIndex < number
         || (untypedPrivateTrack && !listening && source.audioIndexes().size() < number);
-  }
-
-  /**
-   * Returns whether the only program gains a further video track of which the probe got no packet.
-   * ffmpeg declares such a track when it reads the end of a file for its duration.
-   */
-  boolean hasLaterVideo() {
-    return unreadVideo && trackAddedAfterHeader && programCount == 1;
   }
 
   /** Returns an empty audio source. As the second input, it ends the first one's description. */
@@ -250,8 +221,6 @@ final class DecoderLog {
     Matcher error = DECODING_ERROR.matcher(line);
     if (line.contains(NEW_AUDIO)) {
       listener.accept(new UndeclaredAudio());
-    } else if (line.contains(NEW_VIDEO)) {
-      listener.accept(new UndeclaredVideo());
     } else if (error.lookingAt()) {
       int streamIndex = Integer.parseInt(error.group(error.group(1) == null ? 2 : 1));
       listener.accept(new DecodingError(source.audioIndexes().contains(streamIndex)));
@@ -271,22 +240,13 @@ final class DecoderLog {
 
   /** Reads the lines up to the second input. The input's metadata follows its first line. */
   private void parseDescription(String line) {
-    if (source.format().isEmpty() && SRT_REJECTION.matcher(line).find()) {
-      listener.accept(new WrongPassphrase());
-    } else if (!source.format().isEmpty() && line.contains(getSecondInput())) {
+    if (!source.format().isEmpty() && line.contains(getSecondInput())) {
       opened = true;
       listener.accept(new Opened(source));
     } else {
       source = source.withLine(line);
       parseProbedTrack(line);
-      programCount += line.startsWith("[info]   Program ") ? 1 : 0;
-      headerRead |= line.contains("Before avformat_find_stream_info");
-      trackAddedAfterHeader |= headerRead && line.contains(" stream_type=");
-      unreadVideo |= source.videoCount() > 1 && line.contains("], 0, 1/90000: Video: ");
       auxiliaryTrack = auxiliaryTrack || line.contains(": Subtitle: ") || line.contains(": Data: ");
-      if (line.contains(": Audio: ")) {
-        audioHash = 31 * audioHash + line.replaceAll(", \\d{1,9}(,| kb/s)", "").hashCode();
-      }
     }
   }
 

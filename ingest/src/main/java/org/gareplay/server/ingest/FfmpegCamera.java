@@ -37,18 +37,9 @@ public final class FfmpegCamera implements Camera {
   private static final Pattern PERMANENT_ERROR =
       Pattern.compile(
           "Protocol not found|Unknown input format|Option .*not found|"
-              + Decoder.REJECTED_PASSPHRASE);
+              + Relay.REJECTED_PASSPHRASE);
 
-  /** The probe ended before one of the source's tracks began. */
-  private static final Pattern LATE_TRACK =
-      Pattern.compile("matches no streams|" + TrackMonitor.ADDED_AUDIO);
-
-  /** Covers the attempts with longer probes, or without undecodable audio. */
   private static final int MAX_FAILED_DOWNLOAD_COUNT = 5;
-
-  /** Finds a track that starts late on every connection. */
-  private static final List<String> LONG_PROBE_OPTIONS =
-      List.of("-analyzeduration", "10M", "-probesize", "50M");
 
   /** Longer fragments are buffered like segments, so that their pauses start no backup. */
   private static final long MAX_UNBUFFERED_FRAGMENT_US = 1_200_000;
@@ -63,26 +54,18 @@ public final class FfmpegCamera implements Camera {
   private long openedNs = System.nanoTime();
   private @Nullable String reportedProblem;
   private boolean everOpened;
-  private int lateTrackCount;
   private Input connection;
-  private boolean audioOptional;
-  private boolean lateProgramStreamTrack;
-  private boolean untypedAudio;
-
-  /** The PIDs whose codec the connection declares to ffmpeg. */
-  private List<String> latmIds = List.of();
 
   /** Whether ffmpeg reads in real time, so that it does not overtake the source. */
   private boolean readRateLimited;
 
   private boolean chunkReturned;
   private int failedDownloadCount;
-  private int unusableAudioHash;
   private volatile boolean knownLive;
   private volatile boolean closed;
 
-  /** Tells a recording without a duration from a live stream; null until its first end. */
-  private volatile @Nullable Boolean sizeKnown;
+  /** A recording without a duration differs from a live stream only at its first end. */
+  private volatile boolean knownFinite;
 
   private FfmpegCamera(
       Input input, @Nullable InputUrl rtmpUrl, VideoFormat format, Repetition repetition)
@@ -114,7 +97,7 @@ public final class FfmpegCamera implements Camera {
 
   private static Opener prepareInput(CameraInput input, VideoFormat format, Repetition repetition)
       throws IOException {
-    Input resolved = input.resolveInput();
+    Input resolved = input.resolveInput().withRepetition(repetition != Repetition.NEVER);
     return () -> new FfmpegCamera(resolved, input.findRtmpListenerUrl(), format, repetition);
   }
 
@@ -163,12 +146,6 @@ public final class FfmpegCamera implements Camera {
         Decoder decoder = pipeline.getDecoder();
         everOpened |= decoder.isOpened();
         knownLive |= decoder.isOpened() && !decoder.isFinite();
-        boolean audioChanged =
-            (isMuted() && decoder.getAudioHash() != unusableAudioHash)
-                || (decoder.isOpened() && !decoder.getLatmIds().containsAll(latmIds));
-        if (audioChanged) {
-          decoder.close(); // The encoders still complete their segment.
-        }
         // The playlist of a live stream that has ended is a recording, which would start again.
         if (chunk != null
             && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
@@ -178,13 +155,13 @@ public final class FfmpegCamera implements Camera {
         }
         if (isFinite()) {
           checkDownload(decoder);
-          audioOptional = false;
+          knownFinite = decoder.isComplete();
           if (repetition == Repetition.NEVER || !reopenInput(input)) {
             return null;
           }
           continue;
         }
-        problem = input.name() + (audioChanged ? " has changed its audio tracks" : " has ended");
+        problem = input.name() + " has ended";
       } catch (InvalidVideoException | EncoderFailedException e) {
         problem = String.valueOf(e.getMessage());
         everOpened |= pipeline.getDecoder().isOpened();
@@ -201,7 +178,8 @@ public final class FfmpegCamera implements Camera {
         }
         checkFailedDownload(problem);
       }
-      if (!reopenInput(adaptInput(problem))) {
+      readRateLimited |= problem.endsWith(Decoder.MISSING_SEGMENTS);
+      if (!reopenInput(input)) {
         return null;
       }
       reportProblem(problem);
@@ -232,33 +210,6 @@ public final class FfmpegCamera implements Camera {
     return pacer.awaitCapture(chunk, buffered || isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
   }
 
-  /** Returns the input of the next connection, changed so that {@code problem} does not recur. */
-  private Input adaptInput(String problem) {
-    boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
-    lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
-    lateProgramStreamTrack |=
-        lateTrackCount > 0 && pipeline.getDecoder().getSource().isProgramStream();
-    readRateLimited |= problem.endsWith(Decoder.MISSING_SEGMENTS);
-    untypedAudio |= problem.endsWith(Decoder.UNTYPED_AUDIO);
-    if (untypedAudio && pipeline.getDecoder().isOpened()) {
-      latmIds = pipeline.getDecoder().getLatmIds();
-    }
-    boolean wasOptional = audioOptional;
-    audioOptional = problem.endsWith(Decoder.UNUSABLE_AUDIO) && connection.audioStream() != null;
-    if (audioOptional) {
-      unusableAudioHash = pipeline.getDecoder().getAudioHash();
-      // A listener's next sender may be another one, whose audio can be decoded.
-      return wasOptional
-          ? input.withAudio(null, AudioChannels.FIRST_PAIR)
-          : input.withUsableAudioOnly();
-    }
-    if (lateTrackCount > 1) {
-      return input.withOptions(LONG_PROBE_OPTIONS);
-    }
-    return input.withOptions(
-        lateProgramStreamTrack || untypedAudio ? Input.PROGRAM_STREAM_OPTIONS : List.of());
-  }
-
   /** Fails instead of reconnecting, which would repeat the recording from its start. */
   private void checkDownload(Decoder decoder) throws IOException {
     String problem =
@@ -275,7 +226,7 @@ public final class FfmpegCamera implements Camera {
 
   /** Only a file or a download gives the same bytes to a second reader. */
   private @Nullable String findLoss(Decoder decoder) throws IOException {
-    boolean repeatable = !input.live() || decoder.isDownload() || Boolean.TRUE.equals(sizeKnown);
+    boolean repeatable = !input.live() || decoder.isDownload() || decoder.isComplete();
     return repeatable && repetition == Repetition.NEVER && !closed ? pipeline.findLoss() : null;
   }
 
@@ -308,40 +259,26 @@ public final class FfmpegCamera implements Camera {
     }
   }
 
-  private boolean isMuted() {
-    return audioOptional
-        && (connection.audioStream() == null || !pipeline.getDecoder().isAudioMapped());
-  }
-
   private Pipeline startPipeline() throws IOException {
-    Pipeline started = new Pipeline(connection, format, repeatFilter, null);
-    if (listener != null) {
-      listener.setOutput(started.getDecoder().getStandardInput());
-    }
-    return started;
+    Source source =
+        listener == null
+            ? Sources.openSource(connection)
+            : new ByteStreamSource(connection, listener.openConnection());
+    return new Pipeline(connection, source, format, repeatFilter, null);
   }
 
   private boolean isFinite() {
     Decoder decoder = pipeline.getDecoder();
-    if (input.stallTimeout() == null || (!knownLive && decoder.isFinite())) {
-      return true;
-    }
-    if (sizeKnown == null
-        && decoder.isExhausted()
-        && decoder.isOpened()
-        && !decoder.hasEndedPrematurely()
-        && input.url().startsWith("http")
-        && !decoder.getSource().isSegmented()) {
-      sizeKnown = !closed && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT);
-    }
-    return Boolean.TRUE.equals(sizeKnown);
+    return input.stallTimeout() == null
+        || knownFinite
+        || pipeline.isRepeatingPicture()
+        || decoder.isComplete()
+        || (!knownLive && decoder.isFinite());
   }
 
   /** Returns false if the camera has been closed. */
   private boolean reopenInput(Input next) throws IOException {
-    connection =
-        next.withLatmTracks(latmIds)
-            .withDecoderOptions(readRateLimited ? List.of("-re") : List.of());
+    connection = next.withDecoderOptions(readRateLimited ? List.of("-re") : List.of());
     chunkReturned = false;
     // A recording is opened again only to be played from its start.
     repeatFilter = knownLive ? repeatFilter : new RepeatFilter();
@@ -369,13 +306,7 @@ public final class FfmpegCamera implements Camera {
   private void reportRecovery() {
     if (reportedProblem != null) {
       reportedProblem = null;
-      boolean muted = isMuted();
-      (muted ? LOGGER.atWarn() : LOGGER.atInfo())
-          .addKeyValue("input", input.name())
-          .log(
-              muted
-                  ? "video resumed without sound; the selected audio cannot be decoded"
-                  : "video resumed");
+      LOGGER.atInfo().addKeyValue("input", input.name()).log("video resumed");
     }
   }
 }

@@ -33,15 +33,12 @@ final class FfmpegProcess implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
 
-  /**
-   * Excludes a hint, and the effects of {@link Input#withUsableAudioOnly} and {@link
-   * AspectRatioOptions}.
-   */
+  /** Excludes a hint, and the effect of {@link AspectRatioOptions}. */
   private static final Pattern ERROR_LINE =
       Pattern.compile(
           LOG_CONTEXT
               + "\\[(error|fatal)] "
-              + "(?!Did you mean|Parsed 'usable only'|Codec \\(\\w+\\) not on whitelist)(.{0,1000})");
+              + "(?!Did you mean|Codec \\(\\w+\\) not on whitelist)(.{0,1000})");
 
   /** A URL may hold a password or a stream key. */
   private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,22 +15,26 @@ import org.jspecify.annotations.Nullable;
  * @param name how error messages refer to it
  * @param trusted whether error messages may quote ffmpeg; false for a fan's input
  * @param options the options that precede {@code -i}
+ * @param protocolOptions further such options, which apply to the connection
  * @param decoderOptions further such options, which ffprobe does not get
  * @param videoStream the argument of {@code -map} that selects the picture; null for the first one,
  *     unless the source has variants for the {@link VariantSelector}
  * @param audioStream the argument of {@code -map} that selects the sound; null for silence
- * @param audioTrack the number from 1 of that stream if the operator chose it, -1 if they chose
- *     silence, or else 0
+ * @param audioTrack the number from 1 of that stream if the operator chose it, {@link #MUTED}, or
+ *     else 0
  * @param audioChannels the published channels of that stream
  * @param live whether frames arrive as they are captured, so that a wait for audio adds delay
  * @param stallTimeout the longest wait between two pictures; unlimited if null
- * @param listening whether the source connects to ffmpeg, at any time
+ * @param listening whether the source starts the connection, at any time
+ * @param relayed whether a {@link Relay} can read the URL as one stream of bytes
+ * @param repeated whether a recording is played again after its end
  * @param videoEndUs the timestamp at which a file's headers end its picture, or 0
  */
 record Input(
     String name,
     boolean trusted,
     List<String> options,
+    List<String> protocolOptions,
     List<String> decoderOptions,
     String url,
     @Nullable String videoStream,
@@ -38,6 +44,8 @@ record Input(
     boolean live,
     @Nullable Duration stallTimeout,
     boolean listening,
+    boolean relayed,
+    boolean repeated,
     long videoEndUs) {
   static final String STANDARD_INPUT_URL = "pipe:0";
   static final String FIRST_VIDEO = "0:V:0";
@@ -52,8 +60,12 @@ record Input(
   static final List<String> LOW_DELAY_OPTIONS =
       List.of("-analyzeduration", "200000", "-max_probe_packets", "8", "-thread_type", "slice");
 
-  /** MPEG-PS declares no tracks, and at a low bitrate its first pack holds seconds of video. */
-  static final List<String> PROGRAM_STREAM_OPTIONS = List.of("-analyzeduration", "3M");
+  /** Finds the codec of a late MPEG-TS track where ffmpeg owns the connection, as in HLS. */
+  static final List<String> LONG_PROBE_OPTIONS = List.of("-analyzeduration", "3M");
+
+  static final String LOOP_OPTION = "-stream_loop";
+
+  private static final int MUTED = -1;
 
   /** Names a file so that ffmpeg cannot read it as an option or a URL. */
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
@@ -67,20 +79,50 @@ record Input(
 
   private static Input ofUrl(
       String name, boolean trusted, List<String> options, String url, boolean live) {
-    return new Input(
-        name,
-        trusted,
-        options,
-        List.of(),
-        url,
-        FIRST_VIDEO,
-        ANY_AUDIO,
-        0,
-        AudioChannels.AUTOMATIC,
-        live,
-        null,
-        false,
-        0);
+    Builder builder = new Builder(name, trusted, url, live);
+    builder.options = options;
+    return builder.build();
+  }
+
+  /** Decodes an MPEG-TS PID as AAC in LATM, even if the probe gets none of its packets. */
+  static List<String> listLatmOptions(String pid) {
+    return List.of("-recast_media", "-c:i:" + pid, "aac_latm");
+  }
+
+  boolean isHttp() {
+    return url.startsWith("http");
+  }
+
+  /** Returns the file of an input that is complete when it is opened, or null. */
+  @Nullable Path findRecordedFile() {
+    return !live && url.startsWith("file:") ? Path.of(url.substring("file:".length())) : null;
+  }
+
+  /** Returns the demuxer that the options force, or null. */
+  @Nullable String findFormat() {
+    int index = options.lastIndexOf("-f");
+    return index < 0 ? null : options.get(index + 1);
+  }
+
+  boolean selectsAudioTrack() {
+    return audioTrack > 0;
+  }
+
+  /** Returns whether the operator has asked for silence. */
+  boolean isMuted() {
+    return audioTrack == MUTED;
+  }
+
+  /** Returns the stream index of the audio that a probe has chosen, or -1. */
+  int findAudioIndex() {
+    return audioStream != null && audioStream.matches("0:\\d{1,4}")
+        ? Integer.parseInt(audioStream.substring(2))
+        : -1;
+  }
+
+  /** Returns whether {@code source} has the audio track that this input selects. */
+  boolean findsAudio(SourceDescription source) {
+    return audioStream != null && source.audioIndexes().size() >= Math.max(1, audioTrack);
   }
 
   Input withAudio(@Nullable String stream, AudioChannels channels) {
@@ -95,11 +137,7 @@ record Input(
 
   /** Selects silence, so that the sound is not missed. */
   Input withoutSound() {
-    return withAudio(null, audioChannels, -1);
-  }
-
-  boolean isMuted() {
-    return audioTrack < 0;
+    return withAudio(null, audioChannels, MUTED);
   }
 
   /** Takes the operator's choice of sound from {@code whole}, of which this input is a part. */
@@ -110,124 +148,156 @@ record Input(
     return whole.isMuted() ? withoutSound() : withAudio(audioStream, whole.audioChannels);
   }
 
-  /** Returns the file of an input that is complete when it is opened, or null. */
-  @Nullable Path findRecordedFile() {
-    return !live && url.startsWith("file:") ? Path.of(url.substring("file:".length())) : null;
-  }
-
-  boolean hasProgramStreamProbe() {
-    return options.containsAll(PROGRAM_STREAM_OPTIONS);
-  }
-
-  /** Decodes these MPEG-TS PIDs as AAC in LATM, even if the probe gets none of their packets. */
-  Input withLatmTracks(List<String> ids) {
-    return withDecoderOptions(
-        ids.stream().flatMap(id -> Stream.of("-recast_media", "-c:i:" + id, "aac_latm")).toList());
-  }
-
-  boolean selectsAudioTrack() {
-    return audioTrack > 0;
-  }
-
-  /** Returns whether {@code source} has the audio track that this input selects. */
-  boolean findsAudio(SourceDescription source) {
-    return audioStream != null && source.audioIndexes().size() >= Math.max(1, audioTrack);
-  }
-
-  /** Leaves out the selected audio track if the probe cannot decode it. */
-  Input withUsableAudioOnly() {
-    return withDecoderOptions(List.of("-discard:a", "all", "-discard:a:u", "default"));
-  }
-
   Input withVideo(@Nullable String stream) {
-    return withStreams(stream, audioStream, audioChannels, audioTrack);
-  }
-
-  private Input withAudio(@Nullable String stream, AudioChannels channels, int track) {
-    return withStreams(videoStream, stream, channels, track);
-  }
-
-  private Input withStreams(
-      @Nullable String video, @Nullable String audio, AudioChannels channels, int track) {
-    return new Input(
-        name,
-        trusted,
-        options,
-        decoderOptions,
-        url,
-        video,
-        audio,
-        track,
-        channels,
-        live,
-        stallTimeout,
-        listening,
-        videoEndUs);
+    return change(builder -> builder.videoStream = stream);
   }
 
   Input withStallTimeout(Duration timeout, boolean passive) {
-    return new Input(
-        name,
-        trusted,
-        options,
-        decoderOptions,
-        url,
-        videoStream,
-        audioStream,
-        audioTrack,
-        audioChannels,
-        live,
-        timeout,
-        passive,
-        videoEndUs);
+    return change(
+        builder -> {
+          builder.stallTimeout = timeout;
+          builder.listening = passive;
+        });
+  }
+
+  Input withConnection(List<String> connectionOptions, boolean byteStream) {
+    return change(
+        builder -> {
+          builder.protocolOptions = connectionOptions;
+          builder.relayed = byteStream;
+        });
+  }
+
+  Input withRepetition(boolean repeating) {
+    return change(builder -> builder.repeated = repeating);
   }
 
   Input withVideoEnd(long endUs) {
-    return new Input(
-        name,
-        trusted,
-        options,
-        decoderOptions,
-        url,
-        videoStream,
-        audioStream,
-        audioTrack,
-        audioChannels,
-        live,
-        stallTimeout,
-        listening,
-        endUs);
+    return change(builder -> builder.videoEndUs = endUs);
   }
 
   Input withOptions(List<String> additionalOptions) {
-    return addOptions(additionalOptions, List.of());
+    return change(builder -> builder.options = concatenate(options, additionalOptions));
   }
 
   Input withDecoderOptions(List<String> additionalOptions) {
-    return addOptions(List.of(), additionalOptions);
+    return change(
+        builder -> builder.decoderOptions = concatenate(decoderOptions, additionalOptions));
   }
 
-  private Input addOptions(List<String> common, List<String> decoderOnly) {
-    return new Input(
-        name,
-        trusted,
-        Stream.concat(options.stream(), common.stream()).toList(),
-        Stream.concat(decoderOptions.stream(), decoderOnly.stream()).toList(),
-        url,
-        videoStream,
-        audioStream,
-        audioTrack,
-        audioChannels,
-        live,
-        stallTimeout,
-        listening,
-        videoEndUs);
+  /** Removes each decoder option whose name starts with {@code prefix}, and its value. */
+  Input withoutDecoderOption(String prefix) {
+    List<String> remaining =
+        IntStream.range(0, decoderOptions.size())
+            .filter(index -> !decoderOptions.get(index).startsWith(prefix))
+            .filter(index -> index == 0 || !decoderOptions.get(index - 1).startsWith(prefix))
+            .mapToObj(decoderOptions::get)
+            .toList();
+    return change(builder -> builder.decoderOptions = remaining);
+  }
+
+  /** Returns the input of a decoder that gets the same bytes on its standard input. */
+  Input toPipe() {
+    return withConnection(List.of(), /* byteStream= */ false)
+        .withoutDecoderOption(LOOP_OPTION)
+        .change(builder -> builder.url = STANDARD_INPUT_URL);
+  }
+
+  /**
+   * Like {@link #toPipe}, for bytes that have only the selected tracks.
+   *
+   * @param audioExpected whether a part without {@code audio} may be followed by one with it
+   */
+  Input toSplitPart(String format, boolean audio, boolean audioExpected) {
+    return toPipe()
+        .withOptions(List.of("-f", format))
+        .withoutDecoderOption("-discard")
+        .withVideo(FIRST_VIDEO)
+        .withAudio(
+            audio ? ANY_AUDIO : null, audioChannels, audio || audioExpected ? 0 : audioTrack);
   }
 
   /** Returns the options and the URL in a new mutable list. */
   List<String> toArguments() {
-    List<String> arguments = new ArrayList<>(options);
+    List<String> arguments = new ArrayList<>(concatenate(protocolOptions, options));
     arguments.addAll(List.of("-i", url));
     return arguments;
+  }
+
+  private Input withAudio(@Nullable String stream, AudioChannels channels, int track) {
+    return change(
+        builder -> {
+          builder.audioStream = stream;
+          builder.audioChannels = channels;
+          builder.audioTrack = track;
+        });
+  }
+
+  private Input change(Consumer<Builder> edit) {
+    Builder builder = new Builder(name, trusted, url, live);
+    builder.options = options;
+    builder.protocolOptions = protocolOptions;
+    builder.decoderOptions = decoderOptions;
+    builder.videoStream = videoStream;
+    builder.audioStream = audioStream;
+    builder.audioTrack = audioTrack;
+    builder.audioChannels = audioChannels;
+    builder.stallTimeout = stallTimeout;
+    builder.listening = listening;
+    builder.relayed = relayed;
+    builder.repeated = repeated;
+    builder.videoEndUs = videoEndUs;
+    edit.accept(builder);
+    return builder.build();
+  }
+
+  private static List<String> concatenate(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  private static final class Builder {
+    private final String name;
+    private final boolean trusted;
+    private final boolean live;
+    private String url;
+    private List<String> options = List.of();
+    private List<String> protocolOptions = List.of();
+    private List<String> decoderOptions = List.of();
+    private @Nullable String videoStream = FIRST_VIDEO;
+    private @Nullable String audioStream = ANY_AUDIO;
+    private int audioTrack;
+    private AudioChannels audioChannels = AudioChannels.AUTOMATIC;
+    private @Nullable Duration stallTimeout;
+    private boolean listening;
+    private boolean relayed;
+    private boolean repeated;
+    private long videoEndUs;
+
+    Builder(String name, boolean trusted, String url, boolean live) {
+      this.name = name;
+      this.trusted = trusted;
+      this.url = url;
+      this.live = live;
+    }
+
+    Input build() {
+      return new Input(
+          name,
+          trusted,
+          options,
+          protocolOptions,
+          decoderOptions,
+          url,
+          videoStream,
+          audioStream,
+          audioTrack,
+          audioChannels,
+          live,
+          stallTimeout,
+          listening,
+          relayed,
+          repeated,
+          videoEndUs);
+    }
   }
 }

@@ -49,6 +49,21 @@ interface Part {
     return false;
   }
 
+  /** Returns whether a {@link PartSplitter} ends this part when its tracks change. */
+  default boolean isSplit() {
+    return false;
+  }
+
+  /** Returns whether a later part may have audio that belongs to this one's last pictures. */
+  default boolean expectsAudio() {
+    return false;
+  }
+
+  /** Returns whether the content has ended for a change of tracks. */
+  default boolean isReplaced() {
+    return false;
+  }
+
   /**
    * Returns the timestamp from which the next part has the pictures, if that part repeats this
    * one's last group of pictures; or else {@link DecoderLog#NO_TIMESTAMP}. Final once the content

@@ -32,6 +32,8 @@ final class Pipeline implements AutoCloseable {
   /** The same for a source without timestamps, whose frame rate may fall at any time. */
   private static final long MIN_UNTIMED_WAIT_US = 20_000;
 
+  private static final long STILL_INTERVAL_US = 40_000;
+
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record HeldPicture(DecoderLog.Picture event, byte[] bytes) {}
 
@@ -65,6 +67,7 @@ final class Pipeline implements AutoCloseable {
 
   private final CompletableFuture<@Nullable IOException> failure = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile boolean repeatingPicture;
   private @Nullable CaptureChunk nextChunk;
 
   Pipeline(Input input, VideoFormat format) throws IOException {
@@ -102,7 +105,7 @@ final class Pipeline implements AutoCloseable {
     decoder = new Decoder(input, parts, format);
     if (input.trusted()) {
       synchroniser.expectRecording(
-          this::isRecording, () -> decoder.isDownload() || decoder.getSource().sizeKnown());
+          this::isRecording, () -> decoder.isDownload() || parts.hasSize());
     }
     Thread thread = new Thread(this::runPipeline, "pipeline");
     thread.setDaemon(true);
@@ -111,6 +114,11 @@ final class Pipeline implements AutoCloseable {
 
   Decoder getDecoder() {
     return decoder;
+  }
+
+  /** Returns whether the input has ended after one picture, which the output repeats. */
+  boolean isRepeatingPicture() {
+    return repeatingPicture;
   }
 
   /** Returns the duration of the sound that has followed the latest picture. */
@@ -209,7 +217,7 @@ final class Pipeline implements AutoCloseable {
               source.getFragmentUs(), source.videoCount() + source.audioIndexes().size());
     }
     synchroniser.expectFragments(fragments);
-    if (decoder.hasAudio()) {
+    if (decoder.expectsAudio()) {
       synchroniser.expectAudio(source.hasBatchedAudio());
     }
     if (source.isRtp() && decoder.hasAudio()) {
@@ -222,6 +230,8 @@ final class Pipeline implements AutoCloseable {
 
   private void copyFrames() throws IOException {
     int partCount = 0;
+    long pictureCount = 0;
+    HeldPicture onlyPicture = null;
     long latestSoundNs = 0;
     for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
       if (partCount != decoder.getPartCount()) {
@@ -241,6 +251,8 @@ final class Pipeline implements AutoCloseable {
       }
       if (frame.event() instanceof DecoderLog.Picture picture) {
         latestPictureUs = picture.timestampUs();
+        boolean still = pictureCount++ == 0 && input.repeated() && decoder.getSource().isPicture();
+        onlyPicture = still ? new HeldPicture(picture, frame.bytes().clone()) : null;
         picturelessUs.set(0);
         if (startFilter != null && !startFilter.admitPicture(picture.timestampUs())) {
           continue;
@@ -263,6 +275,26 @@ final class Pipeline implements AutoCloseable {
       }
       decoder.setMaxPause(fragments == null ? 0 : fragments.getMaxPauseUs());
     }
+    if (onlyPicture != null) {
+      repeatPicture(onlyPicture);
+    }
+  }
+
+  /** Runs until {@link #close}, as fast as the chunks are read. */
+  private void repeatPicture(HeldPicture picture) throws IOException {
+    repeatingPicture = true;
+    convertColours(picture.event(), picture.bytes());
+    pictures.add(picture);
+    writePictures();
+    for (long timestampUs = 0; !closed; timestampUs += STILL_INTERVAL_US) {
+      synchroniser.addPicture(timestampUs, picture.bytes());
+    }
+  }
+
+  private void convertColours(DecoderLog.Picture picture, byte[] bytes) {
+    converters
+        .computeIfAbsent(picture.colours(), ColourConverter::new)
+        .convertPicture(bytes, format.width(), format.height());
   }
 
   /** A later part of a recording may have fragments even if the first has none. */
@@ -273,11 +305,10 @@ final class Pipeline implements AutoCloseable {
   private boolean isUntimed() {
     if (untimed == null) {
       SourceDescription source = decoder.getSource();
-      boolean mayBeRecording = input.url().startsWith("http") && !source.format().equals("mpjpeg");
       untimed =
           input.stallTimeout() != null
               && source.isUntimed()
-              && !(mayBeRecording && VideoProbe.hasSize(input, CameraInput.DEFAULT_STALL_TIMEOUT));
+              && (!parts.hasSize() || source.format().equals("mpjpeg"));
     }
     return untimed;
   }
@@ -292,7 +323,7 @@ final class Pipeline implements AutoCloseable {
       return true;
     }
     boolean fast =
-        input.url().startsWith("http")
+        input.isHttp()
             && (source.durationUs() == 0 ? !source.isSegmented() : decoder.isFinite())
             && 2 * sourceWaitUs < soundUs;
     if (fast) {
@@ -348,9 +379,7 @@ final class Pipeline implements AutoCloseable {
       }
       return;
     }
-    converters
-        .computeIfAbsent(picture.colours(), ColourConverter::new)
-        .convertPicture(bytes, format.width(), format.height());
+    convertColours(picture, bytes);
     pictures.add(new HeldPicture(picture, bytes));
     if (ladder.isDone()
         || (findDeclaredRate().isPresent() && (pictures.size() > 1 || !decoder.getSource().isRtp()))

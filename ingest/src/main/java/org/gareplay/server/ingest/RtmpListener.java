@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +38,6 @@ final class RtmpListener implements AutoCloseable {
   private final String streamKey;
   private final Duration stallTimeout;
   private final Deque<Socket> pendingSockets = new ArrayDeque<>();
-  private final AtomicReference<RtmpChunkStream.@Nullable Message> lateAudio =
-      new AtomicReference<>();
   private @Nullable Socket activeSocket;
   private @Nullable OutputStream freeOutput;
   private long nextWarningNs = System.nanoTime();
@@ -64,6 +61,14 @@ final class RtmpListener implements AutoCloseable {
     RtmpListener listener = new RtmpListener(server, url.getStreamKey(), stallTimeout);
     startThread(listener::acceptSenders);
     return listener;
+  }
+
+  /** Disconnects the sender, and returns the FLV of the next one. */
+  ByteConnection openConnection() {
+    BytePipe pipe = new BytePipe();
+    pipe.releaseBytes();
+    setOutput(pipe);
+    return ByteConnection.ofStream(pipe.openReader());
   }
 
   /** Disconnects the sender. The next one's FLV goes to {@code output}, which is then closed. */
@@ -105,7 +110,7 @@ final class RtmpListener implements AutoCloseable {
         session.refuseStream();
         return;
       }
-      try (FlvWriter flv = new FlvWriter(output, lateAudio)) {
+      try (FlvWriter flv = new FlvWriter(output)) {
         socket.setSoTimeout((int) stallTimeout.toMillis());
         session.copyMedia(flv);
       }

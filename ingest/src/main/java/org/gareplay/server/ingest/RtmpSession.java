@@ -63,14 +63,8 @@ final class RtmpSession {
   /** Accepts the stream, and copies its audio and video until the connection fails or ends. */
   void copyMedia(FlvWriter flv) throws IOException {
     writeStatus("onStatus", 0, "status", "NetStream.Publish.Start");
-    long startNs = System.nanoTime();
     while (true) {
       flv.writeMessage(chunks.readMessage(Integer.MAX_VALUE));
-      if (!flv.hasStarted()
-          && System.nanoTime() - startNs > Decoder.FIRST_PICTURE_TIMEOUT.toNanos()) {
-        throw new ProtocolException(
-            "it sent no video for " + Decoder.FIRST_PICTURE_TIMEOUT.toSeconds() + " s");
-      }
     }
   }
 

@@ -33,6 +33,16 @@ interface Source extends AutoCloseable {
     return List.of();
   }
 
+  /** Returns whether the server has declared the input's length in bytes. */
+  default boolean hasSize() {
+    return false;
+  }
+
+  /** Returns whether the bytes have ended before their declared length. */
+  default boolean isTruncated() {
+    return false;
+  }
+
   @Override
   default void close() {}
 }

@@ -98,11 +98,9 @@ record SourceDescription(
     return List.of("rtsp", "rtp", "sdp").contains(format);
   }
 
-  /**
-   * Returns whether the input is MPEG-PS, whose packs hold more frames the lower the bitrate is.
-   */
-  boolean isProgramStream() {
-    return format.equals("mpeg");
+  /** Returns whether the format holds one picture, or a sequence of them. */
+  boolean isPicture() {
+    return format.equals("image2") || format.endsWith("_pipe");
   }
 
   /** Returns whether the format has no timestamps, so that ffmpeg assumes 25 frames per second. */

@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -21,7 +22,13 @@ final class Sources {
 
   /** Returns the source of an input that is no concatenation of files with their own headers. */
   static Source openContainer(Input input) throws IOException {
-    return openLocation(input);
+    if (input.relayed()) {
+      return new ByteStreamSource(input, new Relay(input));
+    }
+    Path file = input.findRecordedFile();
+    return file == null
+        ? openLocation(input)
+        : new ByteStreamSource(input, ByteConnection.ofStream(Files.newInputStream(file)));
   }
 
   /** Returns the source of an input that ffmpeg has to open by itself. */

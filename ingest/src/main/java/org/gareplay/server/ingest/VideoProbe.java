@@ -63,20 +63,7 @@ record VideoProbe(
     throw new InvalidVideoException(input.name() + " has no video stream");
   }
 
-  /** Returns whether a URL has a length in bytes, which ffmpeg logs only beside a duration. */
-  static boolean hasSize(Input input, Duration timeout) {
-    try {
-      return runProbe(input, timeout).at("/format/size").asLong() > 0;
-    } catch (IOException unreachable) {
-      return false;
-    }
-  }
-
   static JsonNode runProbe(Input input) throws IOException {
-    return runProbe(input, TIMEOUT);
-  }
-
-  private static JsonNode runProbe(Input input, Duration timeout) throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(
         FfmpegProcess.formatArguments(
@@ -86,7 +73,7 @@ record VideoProbe(
                 + ":stream_disposition=default,attached_pic:format=format_name,size"));
     try (FfmpegProcess process =
         new FfmpegProcess("ffprobe", arguments, !input.trusted(), line -> {}, () -> {})
-            .setTimeout(timeout)) {
+            .setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(input);
       return JSON.readTree(output);

@@ -10,7 +10,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,47 +37,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SourceRecoveryTest {
   @TempDir Path directory;
-
-  @ParameterizedTest
-  @CsvSource({
-    "-c:a aac,-c:a mp2",
-    "-c:a mp2,-c:a aac",
-    "-c:a ac3,-c:a aac",
-    "-c:a aac,-streamid 1:0x201",
-    "-c:a aac,-c:v mpeg2video"
-  })
-  void reconnectsAfterATrackChanges(String before, String after) throws IOException {
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    stream.write(createStream(2, before + " -f mpegts"));
-    stream.write(
-        createStream(6, after + " -vf negate -output_ts_offset 2 -tables_version 1 -f mpegts"));
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        Camera camera =
-            FfmpegCamera.open(
-                new CameraInput(
-                    "tcp://127.0.0.1:" + server.getLocalPort(),
-                    null,
-                    false,
-                    false,
-                    null,
-                    AudioChannels.FIRST_PAIR,
-                    Duration.ofHours(1)),
-                TestVideos.SMALL_FORMAT);
-        Socket first = server.accept()) {
-      new Thread(new FutureTask<>(() -> readSegments(camera, 100))).start();
-      new Thread(
-              new FutureTask<>(
-                  () -> {
-                    stream.writeTo(first.getOutputStream());
-                    return null;
-                  }))
-          .start();
-      server.setSoTimeout(30_000);
-      try (Socket second = server.accept()) {
-        assertThat(second.isConnected()).isTrue();
-      }
-    }
-  }
 
   @ParameterizedTest
   @CsvSource({
@@ -315,23 +274,6 @@ class SourceRecoveryTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"-c:a mp2", "-mpegts_start_pid 400"})
-  void reportsTheChangedTracksOfAFile(String change) throws IOException {
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    stream.write(createStream(6, "-f mpegts"));
-    stream.write(createStream(4, change + " -output_ts_offset 6 -tables_version 1 -f mpegts"));
-    Path file = Files.write(directory.resolve("stream"), stream.toByteArray());
-
-    assertThatThrownBy(() -> TestVideos.normaliseUpload(file))
-        .isInstanceOf(InvalidVideoException.class)
-        .hasMessageContaining("in a further track");
-    try (Camera camera =
-        FfmpegCamera.open(new CameraInput(file.toString(), null, false), TestVideos.SMALL_FORMAT)) {
-      assertThatThrownBy(() -> readSegments(camera, 6)).hasMessageContaining("in a further track");
-    }
-  }
-
   @Test
   void acceptsAFileWhoseAudioPausesAfterNewTables() throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
@@ -502,7 +444,7 @@ class SourceRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mpeg,1", ",2"})
+  @CsvSource({"mpeg,1", ",1"})
   void findsTheAudioOfSlowMpegPs(@Nullable String format, int expectedRequestCount)
       throws IOException {
     byte[] stream = createStream(30, "-c:a mp2 -f mpeg");
@@ -540,7 +482,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("ffmpeg reads no packet of a track that its probe has taken for data")
   void findsPrivateAudioThatStartsAfterTheLongerProbe() throws IOException {
     findsAudioWhoseCodecTheTablesOmit(4, "-c:a mp2 -mpegts_m2ts_mode 1");
   }
@@ -651,25 +592,23 @@ class SourceRecoveryTest {
   }
 
   @Test
-  void keepsTheSenderThatFollowsOneWithUndecodableAudio() throws Exception {
+  void keepsBothASenderWithUndecodableAudioAndTheNextOne() throws Exception {
     int port = LiveSourceTest.findFreePort();
     byte[] undecodable = createUndecodableAudio("");
     byte[] decodable = createStream(4, "-f mpegts");
     try (Camera camera = LiveSourceTest.openListener("tcp://127.0.0.1:" + port)) {
-      FutureTask<Recording> recording = new FutureTask<>(() -> readSegments(camera, 2));
+      FutureTask<Recording> recording = new FutureTask<>(() -> readSegments(camera, 4));
       new Thread(recording).start();
       for (byte[] stream : List.of(undecodable, decodable)) {
         try (Socket sender = TestSender.connectWhenListening(port)) {
           sender.getOutputStream().write(stream);
           sender.shutdownOutput();
           assertThat(sender.getInputStream().read()).isNegative();
-        } catch (SocketException reset) {
-          assertThat(stream).isSameAs(undecodable);
         }
       }
 
       assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording.get())))
-          .isEqualTo("#.#.#.#.");
+          .isEqualTo("......#.#.#.#.");
     }
   }
 
@@ -791,7 +730,12 @@ class SourceRecoveryTest {
         Camera camera =
             FfmpegCamera.open(
                 new CameraInput(server.getUrl("goal.ts"), null, false), TestVideos.SMALL_FORMAT)) {
-      assertThat(readSegments(camera, 2).getDurationMs()).isEqualTo(2000);
+      Path result = TestVideos.saveRecording(directory, readSegments(camera, 3));
+
+      // The first picture lasts through the sound that precedes it.
+      assertThat(NumberedVideo.readFrameIndexes(result))
+          .hasSizeLessThan(90)
+          .endsWith(IntStream.range(30, 90).boxed().toArray(Integer[]::new));
     }
   }
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends a {@link NumberedVideo} through each container and transport, and checks its first 6 s. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -107,7 +106,6 @@ class TransportTest {
   }
 
   @Test
-  @ExpectedToFail("The short probe ends within the first pack, before any audio")
   void keepsTheFirstConnectionOfSlowMpegPs() throws Exception {
     keepsEveryFrameAndTheTone(Transport.TCP, 0, "mpeg -c:a mp2");
   }

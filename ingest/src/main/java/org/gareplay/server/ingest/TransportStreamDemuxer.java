@@ -1,0 +1,305 @@
+package org.gareplay.server.ingest;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.gareplay.server.ingest.ProgramTables.Declaration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads MPEG-TS (ISO/IEC 13818-1, section 2.4). Video passes packet by packet, because ffmpeg
+ * itself waits for the end of each picture. Audio passes in whole PES packets.
+ */
+final class TransportStreamDemuxer implements Demuxer {
+  static final int PACKET_BYTES = 188;
+
+  private static final int SYNC_BYTE = 0x47;
+
+  /** Blu-ray adds a timestamp to each packet, and DVB a checksum. */
+  private static final List<Integer> STRIDES = List.of(PACKET_BYTES, 192, 204);
+
+  private static final int MAX_STRIDE = 204;
+  private static final int SYNC_COUNT = 4;
+
+  /** A stream that has no PMT in so many packets has none at all. */
+  private static final int MAX_EARLY_PACKET_COUNT = 10_000;
+
+  /** Sequence headers are sought in so many bytes of a picture. */
+  private static final int MAX_SCANNED_BYTES = 2048;
+
+  private static final int MAX_PES_BYTES = 1 << 17;
+
+  /** An incomplete PES packet that may be audio. */
+  private static final class AudioUnit {
+    private final Declaration declaration;
+    private final int pesBytes;
+    private final ByteArrayOutputStream packets = new ByteArrayOutputStream();
+    private final ByteArrayOutputStream payload = new ByteArrayOutputStream();
+
+    AudioUnit(Declaration declaration, int pesBytes) {
+      this.declaration = declaration;
+      this.pesBytes = pesBytes == 0 ? MAX_PES_BYTES : pesBytes;
+    }
+  }
+
+  private final ProgramTables tables = new ProgramTables();
+  private final TrackSelector selector;
+  private final Map<Integer, AudioUnit> audioUnitsByPid = new HashMap<>();
+
+  /** The packets before the first PMT; null afterwards. */
+  private @Nullable List<byte[]> earlyPackets = new ArrayList<>();
+
+  private final ByteArrayOutputStream pictureStart = new ByteArrayOutputStream();
+  private boolean scanning;
+  private @Nullable Packet videoUnit;
+  private byte[] programInfo = new byte[0];
+  private int stride;
+
+  TransportStreamDemuxer(Input input) {
+    selector = new TrackSelector(input);
+  }
+
+  static boolean matchesHead(byte[] head) {
+    return IntStream.range(0, MAX_STRIDE)
+        .anyMatch(offset -> findStride(head, offset, SYNC_COUNT) > 0);
+  }
+
+  @Override
+  public String getFormat() {
+    return "mpegts";
+  }
+
+  @Override
+  public void readPackets(DataInputStream stream, PacketSink sink) throws IOException {
+    try {
+      while (true) {
+        readPacket(takePacket(stream), sink);
+      }
+    } catch (EOFException end) {
+      releaseEarlyPackets(sink);
+      for (int pid : List.copyOf(audioUnitsByPid.keySet())) {
+        endAudioUnit(pid, sink);
+      }
+    }
+  }
+
+  @Override
+  public byte[] createHeader(Packet video, @Nullable Packet audio) {
+    ByteArrayOutputStream entries = new ByteArrayOutputStream();
+    entries.writeBytes(video.declaration());
+    entries.writeBytes(audio == null ? new byte[0] : audio.declaration());
+    int pmtPid = 0x1000;
+    while (pmtPid == video.track().id() || (audio != null && pmtPid == audio.track().id())) {
+      pmtPid++;
+    }
+    return ProgramTables.createTables(
+        pmtPid, video.track().id(), programInfo, entries.toByteArray());
+  }
+
+  /** ffmpeg takes LATM only from packets, which may follow its probe. */
+  @Override
+  public List<String> listOptions(Track audio) {
+    return audio.codec().equals(MpegCodec.AAC_LATM.name())
+        ? Input.listLatmOptions(Integer.toString(audio.id()))
+        : List.of();
+  }
+
+  @Override
+  public boolean expectsAudio() {
+    return selector.expectsAudio();
+  }
+
+  /** Returns the distance between {@code count} packets from {@code offset}, or 0. */
+  private static int findStride(byte[] bytes, int offset, int count) {
+    return STRIDES.stream()
+        .filter(
+            candidate ->
+                IntStream.range(0, count)
+                    .map(index -> offset + index * candidate)
+                    .allMatch(
+                        start ->
+                            start + 3 < bytes.length
+                                && bytes[start] == SYNC_BYTE
+                                && (bytes[start + 3] & 0x30) != 0))
+        .findFirst()
+        .orElse(0);
+  }
+
+  private byte[] takePacket(DataInputStream stream) throws IOException {
+    byte[] packet = new byte[PACKET_BYTES];
+    if (stride > 0) {
+      stream.skipNBytes(stride - PACKET_BYTES);
+      stream.mark(PACKET_BYTES);
+      stream.readFully(packet);
+      if (packet[0] == SYNC_BYTE) {
+        return packet;
+      }
+      stream.reset();
+    }
+    int windowBytes = 2 * MAX_STRIDE + 4;
+    stride = 0;
+    while (stride == 0) {
+      stream.mark(windowBytes);
+      if (stream.readUnsignedByte() == SYNC_BYTE) {
+        stream.reset();
+        stride = findStride(stream.readNBytes(windowBytes), 0, 3);
+        stream.reset();
+        stream.skipNBytes(stride == 0 ? 1 : 0);
+      }
+    }
+    stream.readFully(packet);
+    return packet;
+  }
+
+  private static int getPid(byte[] packet) {
+    return (packet[1] & 0x1f) << 8 | (packet[2] & 0xff);
+  }
+
+  private static boolean startsUnit(byte[] packet) {
+    return (packet[1] & 0x40) != 0;
+  }
+
+  /** Returns the packet's length if it has no payload. */
+  private static int getPayloadOffset(byte[] packet) {
+    int offset = (packet[3] & 0x20) == 0 ? 4 : 5 + (packet[4] & 0xff);
+    return (packet[3] & 0x10) == 0 ? PACKET_BYTES : Math.min(PACKET_BYTES, offset);
+  }
+
+  private void readPacket(byte[] packet, PacketSink sink) throws IOException {
+    int pid = getPid(packet);
+    int offset = getPayloadOffset(packet);
+    if (offset == PACKET_BYTES) {
+      return;
+    }
+    if (tables.isTablePid(pid)) {
+      tables.addPayload(pid, startsUnit(packet), packet, offset);
+      if (!tables.listTracks().isEmpty()) {
+        selector.setTracks(tables.listTracks());
+        releaseEarlyPackets(sink);
+      }
+    } else if (earlyPackets == null) {
+      readMedia(pid, packet, offset, sink);
+    } else if (earlyPackets.add(packet) && earlyPackets.size() == MAX_EARLY_PACKET_COUNT) {
+      releaseEarlyPackets(sink);
+    }
+  }
+
+  private void releaseEarlyPackets(PacketSink sink) throws IOException {
+    List<byte[]> packets = earlyPackets;
+    if (packets == null) {
+      return;
+    }
+    earlyPackets = null;
+    if (tables.listTracks().isEmpty()) {
+      selector.setUndeclaredPids(
+          packets.stream().map(TransportStreamDemuxer::getPid).distinct().toList());
+    }
+    for (byte[] packet : packets) {
+      readPacket(packet, sink);
+    }
+  }
+
+  private void readMedia(int pid, byte[] packet, int offset, PacketSink sink) throws IOException {
+    if (startsUnit(packet)) {
+      endAudioUnit(pid, sink);
+      PesHeader header = PesHeader.parseHeader(packet, offset);
+      Declaration declaration = selector.findDeclaration(pid);
+      if (header != null && declaration != null) {
+        if (selector.selectsVideo(declaration, header.isVideo())) {
+          startVideoUnit(declaration, header, packet, sink);
+          return;
+        }
+        videoUnit = videoUnit != null && videoUnit.track().id() == pid ? null : videoUnit;
+        if (selector.mayBeAudio(declaration)) {
+          audioUnitsByPid.put(pid, new AudioUnit(declaration, header.packetBytes()));
+        }
+      }
+    }
+    Packet unit = videoUnit;
+    AudioUnit audio = audioUnitsByPid.get(pid);
+    if (audio != null) {
+      audio.packets.writeBytes(packet);
+      audio.payload.write(packet, offset, PACKET_BYTES - offset);
+      if (audio.payload.size() >= audio.pesBytes) {
+        endAudioUnit(pid, sink);
+      }
+    } else if (unit != null && unit.track().id() == pid) {
+      long none = DecoderLog.NO_TIMESTAMP;
+      MpegCodec found = scanPicture(packet, offset);
+      Declaration declaration = found == null ? null : selector.findDeclaration(pid);
+      if (declaration != null) {
+        selector.recordCodec(declaration, found);
+      }
+      sink.addPacket(
+          new Packet(unit.track(), unit.declaration(), packet, false, none, none, found != null));
+    }
+  }
+
+  private void startVideoUnit(
+      Declaration declaration, PesHeader header, byte[] packet, PacketSink sink)
+      throws IOException {
+    pictureStart.reset();
+    scanning = true;
+    MpegCodec found = scanPicture(packet, Math.min(PACKET_BYTES, header.payloadOffset()));
+    MpegCodec codec = selector.recordCodec(declaration, found);
+    boolean randomAccess = (packet[3] & 0x20) != 0 && packet[4] != 0 && (packet[5] & 0x40) != 0;
+    programInfo = declaration.programInfo();
+    videoUnit =
+        new Packet(
+            createTrack(declaration, codec, /* video= */ true),
+            createEntry(declaration, codec),
+            packet,
+            true,
+            header.decodingUs(),
+            header.presentationUs(),
+            found != null || (codec == null && randomAccess));
+    sink.addPacket(videoUnit);
+  }
+
+  /** Returns the codec once, if the picture starts with its sequence headers. */
+  private @Nullable MpegCodec scanPicture(byte[] packet, int offset) {
+    if (!scanning) {
+      return null;
+    }
+    pictureStart.write(packet, offset, PACKET_BYTES - offset);
+    MpegCodec found = MpegCodec.findEntryPoint(pictureStart.toByteArray(), 0, pictureStart.size());
+    scanning = found == null && pictureStart.size() < MAX_SCANNED_BYTES;
+    return found;
+  }
+
+  private void endAudioUnit(int pid, PacketSink sink) throws IOException {
+    AudioUnit unit = audioUnitsByPid.remove(pid);
+    byte[] payload = unit == null ? new byte[0] : unit.payload.toByteArray();
+    PesHeader header = PesHeader.parseHeader(payload, 0);
+    if (unit == null || header == null) {
+      return;
+    }
+    Declaration declaration = unit.declaration;
+    MpegCodec found = MpegCodec.findAudio(payload, header.payloadOffset(), /* aligned= */ true);
+    MpegCodec codec = selector.recordCodec(declaration, found);
+    if (selector.selectsAudio(declaration)) {
+      sink.addPacket(
+          Packet.ofAudio(
+              createTrack(declaration, codec, /* video= */ false),
+              createEntry(declaration, codec),
+              unit.packets.toByteArray()));
+    }
+  }
+
+  private static Track createTrack(
+      Declaration declaration, @Nullable MpegCodec codec, boolean video) {
+    return new Track(video, declaration.pid(), codec == null ? declaration.codec() : codec.name());
+  }
+
+  private static byte[] createEntry(Declaration declaration, @Nullable MpegCodec codec) {
+    return codec == null || codec == MpegCodec.findDeclared(declaration.getStreamType())
+        ? declaration.entry()
+        : ProgramTables.createEntry(codec.getStreamType(), declaration.pid());
+  }
+}

@@ -1,0 +1,152 @@
+package org.gareplay.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each sender connects once, and each of the 180 frames and 6 tones of its video must arrive. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TrackChangeTest {
+  private static final String TONE = "#####.....";
+
+  enum Transport {
+    FILE,
+    UPLOAD,
+    LISTENER,
+    PIPE,
+    HTTP
+  }
+
+  @TempDir Path directory;
+
+  /**
+   * The second of three parts has the {@code change}. Three parts of AAC would overlap by 70 ms.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "LISTENER|mpegts|-c:a mp2",
+        "LISTENER|mpegts -c:a ac3 -bf 2|-c:a aac",
+        "LISTENER|mpegts -c:a mp2|-streamid 1:0x201 -tables_version 1",
+        "LISTENER|mpegts -c:a mp2|-c:v mpeg2video",
+        "LISTENER|mpegts -c:a mp2|-mpegts_flags latm -c:a aac",
+        "LISTENER|flv|-c:v flv -c:a pcm_s16le -ar 44100",
+        "LISTENER|mpeg -c:a mp2|-c:v mpeg2video",
+        "PIPE|mpegts -mpegts_m2ts_mode 1 -c:a ac3|-c:a pcm_bluray",
+        "HTTP|mpegts -c:a mp2|-mpegts_start_pid 400 -mpegts_pmt_start_pid 500",
+        "FILE|mpegts -c:a mp2|-mpegts_start_pid 400 -c:v libx265 -x265-params log-level=0",
+        "FILE|vob -c:v mpeg2video -bf 2 -c:a mp2|-c:a ac3",
+        "FILE|vob -c:v mpeg2video -c:a pcm_s16be|-c:v libx264 -c:a mp2",
+        "UPLOAD|mpegts|-c:a mp2",
+        "UPLOAD|mpegts -c:a mp2|-mpegts_start_pid 400"
+      })
+  void followsATrackThatChangesAndReturns(Transport transport, String muxer, String change)
+      throws Exception {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    for (int start = 0; start < 6; start += 2) {
+      stream.write(
+          createStream(
+              "-vf trim=%1$d:%2$d -af atrim=%1$d:%2$d -fps_mode passthrough -output_ts_offset 1 -f %3$s %4$s"
+                  .formatted(start, start + 2, muxer, start == 2 ? change : "")));
+    }
+
+    checkOutput(transferStream(transport, stream.toByteArray()), TONE.repeat(6));
+  }
+
+  /** The audio starts within the only group of pictures. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "LISTENER|mpegts -bf 2 -c:a mp2 -mpegts_m2ts_mode 1",
+        "LISTENER|mpegts -mpegts_flags latm",
+        "LISTENER|flv -bf 2 -c:a libmp3lame -ar 44100",
+        "LISTENER|vob -c:v mpeg2video -bf 2 -b:v 500k -minrate 500k -maxrate 500k -bufsize 200k -c:a ac3"
+      })
+  void addsALateAudioTrack(Transport transport, String muxer) throws Exception {
+    byte[] stream = createStream("-af atrim=3 -g 600 -sc_threshold 1000000000 -f " + muxer);
+
+    checkOutput(transferStream(transport, stream), ".".repeat(30) + TONE.repeat(3));
+  }
+
+  @Test
+  void followsAChangeOfAudioWhereTheTimestampsRestart() throws Exception {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(createStream("-t 3 -bf 2 -f mpegts"));
+    stream.write(createStream("-ss 3 -bf 2 -c:a mp2 -f mpegts"));
+
+    checkOutput(transferStream(Transport.LISTENER, stream.toByteArray()), TONE.repeat(6));
+  }
+
+  private void checkOutput(Recording recording, String expectedTone) throws IOException {
+    Path result = TestVideos.saveRecording(directory, recording);
+
+    // A muxer's start offset may differ between the parts, so a frame may be repeated.
+    assertThat(NumberedVideo.readFrameIndexes(result).stream().distinct())
+        .containsExactlyElementsOf(IntStream.range(0, 180).boxed().toList());
+    assertThat(NumberedVideo.readFrameIndexes(result)).isSorted().hasSizeLessThan(184);
+    assertThat(NumberedVideo.describeTone(result)).startsWith(expectedTone);
+  }
+
+  private Recording transferStream(Transport transport, byte[] stream) throws Exception {
+    Path file = directory.resolve("source");
+    return switch (transport) {
+      case FILE -> readLocation(Files.write(file, stream).toString());
+      case UPLOAD -> TestVideos.normaliseUpload(Files.write(file, stream));
+      case HTTP -> {
+        try (TestWebServer server = new TestWebServer(true, name -> stream)) {
+          yield readLocation(server.getUrl("camera"));
+        }
+      }
+      case LISTENER -> {
+        int port = LiveSourceTest.findFreePort();
+        FutureTask<Recording> recording = startReader("tcp://127.0.0.1:" + port + "?listen=1");
+        try (Socket sender = TestSender.connectWhenListening(port)) {
+          sender.getOutputStream().write(stream);
+        }
+        yield recording.get();
+      }
+      case PIPE -> {
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+        FutureTask<Recording> recording = startReader(file.toString());
+        try (OutputStream sender = Files.newOutputStream(file)) {
+          sender.write(stream);
+        }
+        yield recording.get();
+      }
+    };
+  }
+
+  private static FutureTask<Recording> startReader(String location) {
+    FutureTask<Recording> recording = new FutureTask<>(() -> readLocation(location));
+    new Thread(recording).start();
+    return recording;
+  }
+
+  /** A pipeline, unlike a camera, makes no second connection. */
+  private static Recording readLocation(String location) throws IOException {
+    Input input = new CameraInput(location, null, false).resolveInput();
+    try (Pipeline pipeline = new Pipeline(input, TestVideos.SMALL_FORMAT)) {
+      return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 9);
+    }
+  }
+
+  private byte[] createStream(String options) throws IOException {
+    return Files.readAllBytes(
+        TestVideos.createVideo(
+            directory.resolve("stream"), NumberedVideo.formatSource(6, 0) + options.strip()));
+  }
+}
