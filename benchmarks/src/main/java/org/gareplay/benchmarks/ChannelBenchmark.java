@@ -51,7 +51,7 @@ public final class ChannelBenchmark {
     }
     ChannelSettings settings =
         new ChannelSettings(
-            40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true, true);
+            40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true, true, true);
     Channel channel =
         new Channel(new ChannelConfig(1, settings, List.of(), WINDOW_US, partitionSize), xM, yM);
     for (int phone = 0; phone < PHONE_COUNT; phone++) {

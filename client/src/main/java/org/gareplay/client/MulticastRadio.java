@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Radio} on a LAN: one UDP multicast datagram per frame, with a TTL of 1. A socket cannot
  * set or read a channel's width, rate or power, so the radio takes them from the venue. It paces
- * frames at that rate, and they arrive without a signal strength.
+ * frames at that rate, which the width does not multiply, and they arrive without a signal
+ * strength.
  */
 public final class MulticastRadio implements Radio {
   private static final Logger LOGGER = LoggerFactory.getLogger(MulticastRadio.class);
@@ -65,7 +66,9 @@ public final class MulticastRadio implements Radio {
               + e.getMessage(),
           e);
     }
-    transmitQueue = new TransmitQueue("multicast group " + group, this::transmitFrame);
+    transmitQueue =
+        new TransmitQueue(
+            "multicast group " + group, 1, (frames, rate) -> transmitFrame(frames.get(0), rate));
   }
 
   /** Returns the profile that a radio on {@code channel} has. */
@@ -76,7 +79,8 @@ public final class MulticastRadio implements Radio {
         channel.maxPowerDbm(),
         /* powerControl= */ false,
         /* rssi= */ false,
-        /* rateControl= */ false);
+        /* rateControl= */ false,
+        /* aggregates= */ false);
   }
 
   /** Opens a radio for a channel of 20 MHz, 54 Mbit/s and 15 dBm. */

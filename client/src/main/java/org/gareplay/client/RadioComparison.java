@@ -28,6 +28,9 @@ final class RadioComparison {
     if (venue.rateControl() && !radio.rateControl()) {
       messages.add(describeValues("rate_control", true, false));
     }
+    if (venue.getAggregation() > 1 && !radio.aggregates()) {
+      messages.add(describeValues("aggregation", true, false));
+    }
     if (venue.powerControl() && !radio.powerControl()) {
       messages.add(describeValues("power_control", true, false));
     }

@@ -127,6 +127,9 @@ public record VenueProfile(
             radio.powerControl(),
             radio.rssi(),
             radio.rateControl()));
+    if (!radio.aggregates()) {
+      lines.add("radio_aggregation=false");
+    }
     for (int index = 0; index < originApis.size(); index++) {
       lines.add("origin." + index + "=" + originApis.get(index));
     }
@@ -184,7 +187,11 @@ public record VenueProfile(
         Integer.parseInt(fields.group(3)),
         Boolean.parseBoolean(fields.group(4)),
         Boolean.parseBoolean(fields.group(5)),
-        Boolean.parseBoolean(fields.group(6)));
+        Boolean.parseBoolean(fields.group(6)),
+        !properties.containsKey("radio_aggregation")
+            || Boolean.parseBoolean(
+                matchValue(properties, "radio_aggregation", "true|false", "true or false")
+                    .group()));
   }
 
   private static int parseCount(Properties properties, String key) {

@@ -107,10 +107,10 @@ public abstract class RadioContractTest {
   @Test
   void burstArrivesInOrderAndEmptiesTheQueue() throws InterruptedException {
     for (int index = 0; index < 30; index++) {
-      first.sendFrame(createFrame(1400, index));
+      first.sendFrame(createFrame(RadioProfile.MAX_FRAME_BYTES, index));
     }
     for (int index = 0; index < 30; index++) {
-      assertThat(second.takeFrame()).isEqualTo(createFrame(1400, index));
+      assertThat(second.takeFrame()).isEqualTo(createFrame(RadioProfile.MAX_FRAME_BYTES, index));
     }
     assertThat(first.radio.getQueuedFrameCount()).isZero();
   }

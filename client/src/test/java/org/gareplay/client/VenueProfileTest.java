@@ -48,6 +48,27 @@ class VenueProfileTest {
   }
 
   @Test
+  void profileKeepsARadioWithoutAggregation() {
+    VenueProfile profile =
+        VenueProfile.parseProfile(PROFILE.formatProfile() + "radio_aggregation=false");
+
+    assertThat(profile.radio().getAggregation()).isEqualTo(1);
+    assertThat(VenueProfile.parseProfile(profile.formatProfile())).isEqualTo(profile);
+    assertThat(PROFILE.listRadioContradictions(profile.radio()))
+        .containsExactly("radio.aggregation is true in the venue file, but false on this radio");
+    assertThat(profile.listRadioContradictions(PROFILE.radio())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20", "40", "80"})
+  void multicastRadioSendsAtTheDeclaredRateAtEveryWidth(int widthMhz) {
+    RadioProfile radio = MulticastRadio.createProfile(new RadioProfile(widthMhz, Rate.MBPS_6, 15));
+
+    assertThat(radio.getAggregation()).isEqualTo(1);
+    assertThat(radio.getAirtimeUs(Rate.MBPS_6, 1536)).isEqualTo(2072);
+  }
+
+  @Test
   void profileOfThePreviousReleaseHasTheDefaultRadioAndNoOrigins() {
     VenueProfile profile =
         VenueProfile.parseProfile(

@@ -3,6 +3,7 @@ package org.gareplay.radiolinux;
 import java.io.IOException;
 import java.net.URI;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gareplay.client.Radio;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Radio} on a Linux Wi-Fi interface in monitor mode. It selects each frame's rate and
- * reads its signal strength. Linux sets the power only per interface.
+ * reads its signal strength. Linux sets the power only per interface, and cannot inject an A-MPDU,
+ * so an aggregate is one long 802.11 frame.
  */
 public final class InjectionRadio implements Radio {
   private static final Logger LOGGER = LoggerFactory.getLogger(InjectionRadio.class);
@@ -31,16 +33,10 @@ public final class InjectionRadio implements Radio {
   private InjectionRadio(String interfaceName, RadioProfile channel) throws IOException {
     this.interfaceName = interfaceName;
     MonitorInterface monitor = MonitorInterface.readInterface(interfaceName, channel);
-    profile =
-        new RadioProfile(
-            monitor.widthMhz(),
-            channel.maxRate(),
-            monitor.powerDbm(),
-            /* powerControl= */ false,
-            /* rssi= */ true,
-            channel.rateControl());
+    profile = monitor.profile();
     socket = new PacketSocket(monitor.index());
-    transmitQueue = new TransmitQueue(interfaceName, this::transmitFrame);
+    transmitQueue =
+        new TransmitQueue(interfaceName, profile.getAggregation(), this::transmitFrames);
   }
 
   /**
@@ -86,10 +82,12 @@ public final class InjectionRadio implements Radio {
   }
 
   /** The driver's queue is invisible, so frames wait in ours, which the protocol can read. */
-  private void transmitFrame(byte[] frame, Rate rate) throws IOException {
-    socket.sendPacket(framing.createPacket(Radiotap.createHeader(profile.widthMhz(), rate), frame));
-    TransmitQueue.awaitAirtime(
-        profile.getAirtimeUs(rate, frame.length + RadioProfile.LINK_HEADER_BYTES));
+  private void transmitFrames(List<byte[]> frames, Rate rate) throws IOException {
+    byte[] header = Radiotap.createHeader(20 * profile.getWidthFactor(), rate);
+    socket.sendPacket(framing.createPacket(header, frames));
+    int psduBytes =
+        frames.stream().mapToInt(frame -> frame.length + RadioProfile.LINK_HEADER_BYTES).sum();
+    TransmitQueue.awaitAirtime(profile.getAirtimeUs(rate, psduBytes));
   }
 
   private void runReceiver(Receiver receiver) {
@@ -110,8 +108,7 @@ public final class InjectionRadio implements Radio {
     if (reception == null) {
       return;
     }
-    byte[] payload = framing.extractPayload(reception.frame());
-    if (payload != null) {
+    for (byte[] payload : framing.extractPayloads(reception.frame())) {
       receiver.onFrame(payload, reception.rssiDbm(), packet.receivedAtNs());
     }
   }

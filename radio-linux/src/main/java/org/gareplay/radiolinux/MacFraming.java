@@ -1,17 +1,24 @@
 package org.gareplay.radiolinux;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.gareplay.protocol.radio.RadioProfile;
-import org.jspecify.annotations.Nullable;
 
-/** Wraps payloads in 802.11 broadcast data frames, which a fixed BSSID marks as GaReplay's. */
+/**
+ * Wraps one to four payloads in an 802.11 broadcast data frame, which the BSSID marks as
+ * GaReplay's. The BSSID's two lowest bits count the payloads before the last; each of those has a
+ * 16-bit length.
+ */
 final class MacFraming {
   private static final int HEADER_BYTES = 24;
   private static final int ADDRESS_BYTES = 6;
   private static final int SOURCE_OFFSET = 10;
   private static final int BSSID_OFFSET = 16;
+  private static final int COUNT_OFFSET = BSSID_OFFSET + ADDRESS_BYTES - 1;
+  private static final int COUNT_MASK = 0x03;
   private static final byte DATA_FRAME = 0x08;
   private static final byte LOCAL_UNICAST = 0x02;
 
@@ -30,30 +37,50 @@ final class MacFraming {
             .put(HexFormat.of().parseHex("024761526570"));
   }
 
-  byte[] createPacket(byte[] radiotapHeader, byte[] payload) {
-    return ByteBuffer.allocate(radiotapHeader.length + HEADER_BYTES + payload.length)
-        .put(radiotapHeader)
-        .put(header.array())
-        .put(payload)
-        .array();
-  }
-
-  /** Returns the payload, or null unless another GaReplay radio sent {@code frame}. */
-  byte @Nullable [] extractPayload(ByteBuffer frame) {
-    int payloadBytes = frame.limit() - HEADER_BYTES;
-    if (payloadBytes < 0
-        || payloadBytes > RadioProfile.MAX_FRAME_BYTES
-        || frame.get(0) != DATA_FRAME
-        || !hasOwnAddress(frame, BSSID_OFFSET)
-        || hasOwnAddress(frame, SOURCE_OFFSET)) {
-      return null;
+  byte[] createPacket(byte[] radiotapHeader, List<byte[]> payloads) {
+    int lengthCount = payloads.size() - 1;
+    int bodyBytes =
+        Short.BYTES * lengthCount + payloads.stream().mapToInt(payload -> payload.length).sum();
+    ByteBuffer packet =
+        ByteBuffer.allocate(radiotapHeader.length + HEADER_BYTES + bodyBytes)
+            .put(radiotapHeader)
+            .put(header.array())
+            .put(
+                radiotapHeader.length + COUNT_OFFSET,
+                (byte) (header.get(COUNT_OFFSET) | lengthCount));
+    for (byte[] payload : payloads.subList(0, lengthCount)) {
+      packet.putShort((short) payload.length).put(payload);
     }
-    byte[] payload = new byte[payloadBytes];
-    frame.get(HEADER_BYTES, payload);
-    return payload;
+    return packet.put(payloads.get(lengthCount)).array();
   }
 
-  private boolean hasOwnAddress(ByteBuffer frame, int offset) {
-    return frame.slice(offset, ADDRESS_BYTES).equals(header.slice(offset, ADDRESS_BYTES));
+  /** Returns no payload unless {@code frame} is well-formed and another GaReplay radio sent it. */
+  List<byte[]> extractPayloads(ByteBuffer frame) {
+    if (frame.limit() < HEADER_BYTES
+        || frame.get(0) != DATA_FRAME
+        || !matchesHeader(frame, BSSID_OFFSET, ADDRESS_BYTES - 1)
+        || (frame.get(COUNT_OFFSET) & ~COUNT_MASK) != header.get(COUNT_OFFSET)
+        || matchesHeader(frame, SOURCE_OFFSET, ADDRESS_BYTES)) {
+      return List.of();
+    }
+    ByteBuffer body = frame.slice(HEADER_BYTES, frame.limit() - HEADER_BYTES);
+    List<byte[]> payloads = new ArrayList<>();
+    for (int lengthCount = frame.get(COUNT_OFFSET) & COUNT_MASK; lengthCount >= 0; lengthCount--) {
+      if (lengthCount > 0 && body.remaining() < Short.BYTES) {
+        return List.of();
+      }
+      int length = lengthCount > 0 ? Short.toUnsignedInt(body.getShort()) : body.remaining();
+      if (length > Math.min(body.remaining(), RadioProfile.MAX_FRAME_BYTES)) {
+        return List.of();
+      }
+      byte[] payload = new byte[length];
+      body.get(payload);
+      payloads.add(payload);
+    }
+    return payloads;
+  }
+
+  private boolean matchesHeader(ByteBuffer frame, int offset, int length) {
+    return frame.slice(offset, length).equals(header.slice(offset, length));
   }
 }

@@ -33,6 +33,7 @@ final class PacketSocket implements AutoCloseable {
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final int SOCKADDR_LL_BYTES = 20;
+  private static final int MAX_PACKET_BYTES = 8192;
   private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
 
   /**
@@ -41,7 +42,7 @@ final class PacketSocket implements AutoCloseable {
   private static final long RECEIVE_TIMEOUT_US = 100_000;
 
   private final int descriptor;
-  private final byte[] receiveBuffer = new byte[4096];
+  private final byte[] receiveBuffer = new byte[MAX_PACKET_BYTES];
 
   /** Keeps calls from using the descriptor after the process has reused its number. */
   private final ReadWriteLock descriptorLock = new ReentrantReadWriteLock(/* fair= */ true);

@@ -20,34 +20,51 @@ final class Radiotap {
   private static final int ANTENNA_SIGNAL = 1 << 5;
   private static final int TX_FLAGS = 1 << 15;
   private static final int MCS = 1 << 19;
+  private static final int VHT = 1 << 21;
   private static final int EXTENDED = 1 << 31;
 
   private static final int FIXED_BYTES = 8;
-  private static final short TRANSMIT_HEADER_BYTES = FIXED_BYTES + 5;
+  private static final int MCS_BYTES = 3;
+  private static final int VHT_BYTES = 12;
   private static final int FLAG_FCS_PRESENT = 0x10;
   private static final int FLAG_BAD_FCS = 0x40;
   private static final int FCS_BYTES = 4;
   private static final short TX_FLAG_NO_ACK = 0x0008;
   private static final byte MCS_KNOWN_WIDTH_INDEX_AND_GUARD = 0x07;
   private static final byte MCS_WIDTH_40 = 1;
+  private static final short VHT_KNOWN_GUARD_AND_WIDTH = 0x0044;
+  private static final byte VHT_WIDTH_80 = 4;
+  private static final int VHT_STREAM_COUNT = 1;
 
   private Radiotap() {}
 
   /**
-   * Selects an 802.11n rate with one stream, at 20 or 40 MHz. Linux 6.1 sends other rates than
-   * those requested through the fields for 802.11a and 802.11ac; see journal/injection-radio.md.
+   * Selects a rate with one stream: of 802.11n at 20 or 40 MHz, and of 802.11ac at 80. Linux 6.1
+   * sends other rates than those requested through 802.11a's field; see journal/injection-radio.md.
    */
   static byte[] createHeader(int widthMhz, Rate rate) {
-    return ByteBuffer.allocate(TRANSMIT_HEADER_BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putShort((short) 0)
-        .putShort(TRANSMIT_HEADER_BYTES)
-        .putInt(TX_FLAGS | MCS)
-        .putShort(TX_FLAG_NO_ACK)
-        .put(MCS_KNOWN_WIDTH_INDEX_AND_GUARD)
-        .put(widthMhz == 40 ? MCS_WIDTH_40 : 0)
-        .put((byte) getMcsIndex(rate))
-        .array();
+    boolean isVht = widthMhz == 80;
+    int headerBytes = FIXED_BYTES + Short.BYTES + (isVht ? VHT_BYTES : MCS_BYTES);
+    ByteBuffer header =
+        ByteBuffer.allocate(headerBytes)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putShort((short) 0)
+            .putShort((short) headerBytes)
+            .putInt(TX_FLAGS | (isVht ? VHT : MCS))
+            .putShort(TX_FLAG_NO_ACK);
+    if (isVht) {
+      header
+          .putShort(VHT_KNOWN_GUARD_AND_WIDTH)
+          .put((byte) 0)
+          .put(VHT_WIDTH_80)
+          .put((byte) (getMcsIndex(rate) << 4 | VHT_STREAM_COUNT));
+    } else {
+      header
+          .put(MCS_KNOWN_WIDTH_INDEX_AND_GUARD)
+          .put(widthMhz == 40 ? MCS_WIDTH_40 : 0)
+          .put((byte) getMcsIndex(rate));
+    }
+    return header.array();
   }
 
   /** Returns null if the header is malformed or reports a wrong checksum. */

@@ -3,12 +3,15 @@ package org.gareplay.radiolinux;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,13 +64,45 @@ class FramingTest {
   void acceptsOnlyFramesOfOtherGaReplayRadios() {
     MacFraming sender = new MacFraming(new Random(1));
     MacFraming receiver = new MacFraming(new Random(2));
-    byte[] frame = sender.createPacket(new byte[0], new byte[] {7});
+    byte[] frame = sender.createPacket(new byte[0], List.of(new byte[] {7}));
 
-    assertThat(receiver.extractPayload(ByteBuffer.wrap(frame))).containsExactly(7);
-    assertThat(sender.extractPayload(ByteBuffer.wrap(frame))).isNull();
-    assertThat(receiver.extractPayload(ByteBuffer.wrap(frame, 0, 10))).isNull();
-    frame[21]++; // The last byte of the BSSID.
-    assertThat(receiver.extractPayload(ByteBuffer.wrap(frame))).isNull();
+    assertThat(receiver.extractPayloads(ByteBuffer.wrap(frame))).containsExactly(new byte[] {7});
+    assertThat(sender.extractPayloads(ByteBuffer.wrap(frame))).isEmpty();
+    assertThat(receiver.extractPayloads(ByteBuffer.wrap(frame, 0, 10))).isEmpty();
+    for (int offset = 16; offset < 22; offset++) {
+      byte[] foreignFrame = frame.clone();
+      foreignFrame[offset] ^= 4; // Another BSSID.
+      assertThat(receiver.extractPayloads(ByteBuffer.wrap(foreignFrame))).isEmpty();
+    }
+  }
+
+  @Property
+  void longFrameKeepsItsPayloads(@ForAll @Size(min = 1, max = 4) List<byte[]> payloads) {
+    byte[] frame = new MacFraming(new Random(1)).createPacket(new byte[0], payloads);
+
+    assertThat(new MacFraming(new Random(2)).extractPayloads(ByteBuffer.wrap(frame)))
+        .containsExactlyElementsOf(payloads);
+  }
+
+  /** The lengths end inside the first length, the first payload and the second length. */
+  @ParameterizedTest
+  @ValueSource(ints = {25, 100, 127})
+  void dropsTruncatedLongFrame(int length) {
+    List<byte[]> payloads = Collections.nCopies(3, new byte[100]);
+    byte[] frame = new MacFraming(new Random(1)).createPacket(new byte[0], payloads);
+
+    assertThat(new MacFraming(new Random(2)).extractPayloads(ByteBuffer.wrap(frame, 0, length)))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "40, 0000 0d00 00800800 0800 07 01 03",
+    "80, 0000 1600 00802000 0800 4400 00 04 31000000 00 00 0000"
+  })
+  void requestsTheRateOfTheWidthsStandard(int widthMhz, String expectedHeader) {
+    assertThat(ByteBuffer.wrap(Radiotap.createHeader(widthMhz, Rate.MBPS_24)))
+        .isEqualTo(parseHex(expectedHeader));
   }
 
   private static ByteBuffer parseHex(String text) {

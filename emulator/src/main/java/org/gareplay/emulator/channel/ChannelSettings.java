@@ -26,11 +26,18 @@ public record ChannelSettings(
     double lateShare,
     boolean powerControl,
     boolean rssi,
-    boolean rateControl) {
+    boolean rateControl,
+    boolean aggregation) {
 
   /** Returns the settings that a phone's radio driver reports. */
   public RadioProfile getRadioProfile() {
     return new RadioProfile(
-        widthMhz, maxRate, (int) Math.floor(maxPowerDbm), powerControl, rssi, rateControl);
+        widthMhz,
+        maxRate,
+        (int) Math.floor(maxPowerDbm),
+        powerControl,
+        rssi,
+        rateControl,
+        aggregation);
   }
 }

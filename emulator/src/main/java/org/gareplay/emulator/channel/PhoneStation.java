@@ -126,7 +126,7 @@ final class PhoneStation extends Station {
         durationUs,
         isTransmitCut ? 0 : getRadiatedMw(limitPowerDbm(first)),
         ErrorModel.getCurveOffset(rate),
-        profile.getAggregation());
+        profile.getWidthFactor());
   }
 
   private double limitPowerDbm(Frame frame) {

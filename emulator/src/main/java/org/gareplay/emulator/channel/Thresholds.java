@@ -9,7 +9,7 @@ record Thresholds(double noiseMw, double detectionMw, double busyMw, double capt
   private static final double DETECTION_DBM = -82;
 
   static Thresholds of(ChannelSettings settings) {
-    double widthFactor = settings.widthMhz() / 20.0;
+    double widthFactor = settings.getRadioProfile().getWidthFactor();
     Double captureDb = settings.captureDb();
     return new Thresholds(
         widthFactor * Decibels.toLinear(NOISE_DBM),

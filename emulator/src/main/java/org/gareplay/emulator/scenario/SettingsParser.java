@@ -20,7 +20,7 @@ final class SettingsParser {
 
   static ChannelSettings readRadio(JsonField radio) {
     radio.rejectUnknownKeys(
-        "width_mhz max_rate_mbps max_power_dbm path_loss_exponent shadowing_db rician_k_db coherence_ms busy_dbm capture_db corrupt_share duplicate_share late_share power_control rssi rate_control");
+        "width_mhz max_rate_mbps max_power_dbm path_loss_exponent shadowing_db rician_k_db coherence_ms busy_dbm capture_db corrupt_share duplicate_share late_share power_control rssi rate_control aggregation");
     List<Integer> ratesMbps = Stream.of(Rate.values()).map(Rate::getMbps).toList();
     return new ChannelSettings(
         readIntChoice(radio.getMember("width_mhz", 20), List.of(20, 40, 80)),
@@ -37,7 +37,8 @@ final class SettingsParser {
         Fields.readShare(radio.getMember("late_share", 0)),
         radio.getMember("power_control", true).getBoolean(),
         radio.getMember("rssi", true).getBoolean(),
-        radio.getMember("rate_control", true).getBoolean());
+        radio.getMember("rate_control", true).getBoolean(),
+        radio.getMember("aggregation", true).getBoolean());
   }
 
   static TowerSettings readTower(JsonField tower) {

@@ -56,7 +56,8 @@ final class VenueAreaParser {
             Map.entry("max_power_dbm", radio.maxPowerDbm()),
             Map.entry("power_control", radio.powerControl()),
             Map.entry("rssi", radio.rssi()),
-            Map.entry("rate_control", radio.rateControl())));
+            Map.entry("rate_control", radio.rateControl()),
+            Map.entry("aggregation", radio.aggregation())));
     addMembers(
         root,
         "tower",

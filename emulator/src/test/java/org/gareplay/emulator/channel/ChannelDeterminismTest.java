@@ -32,7 +32,7 @@ class ChannelDeterminismTest {
     SplittableRandom random = new SplittableRandom(0);
     ChannelSettings settings =
         new ChannelSettings(
-            40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0.01, 0.01, 0, true, true, true);
+            40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0.01, 0.01, 0, true, true, true, true);
     Channel channel =
         new Channel(
             new ChannelConfig(seed, settings, List.of(), 500, partitionSize),

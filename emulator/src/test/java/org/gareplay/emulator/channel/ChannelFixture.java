@@ -24,6 +24,8 @@ final class ChannelFixture {
   double lateShare;
   boolean powerControl = true;
   boolean rssi = true;
+  boolean rateControl = true;
+  boolean aggregation = true;
   int hostLatencyUs;
   List<Wall> walls = List.of();
 
@@ -46,7 +48,8 @@ final class ChannelFixture {
         lateShare,
         powerControl,
         rssi,
-        true);
+        rateControl,
+        aggregation);
   }
 
   Channel createChannel(double... xM) {

@@ -119,6 +119,26 @@ class MediumAccessTest {
     assertThat(fixture.deliveries).hasSize(5).extracting(Delivery::timeUs).startsWith(546L, 546L);
   }
 
+  /** At 24 Mbit/s, a frame lasts 512 microseconds at 20 MHz, 268 at 40 and 144 at 80. */
+  @ParameterizedTest
+  @CsvSource({"40, true, false, 268", "80, true, false, 144", "80, false, true, 512"})
+  void radioWithoutAggregationOrRateControlSendsSingleFrames(
+      int widthMhz, boolean rateControl, boolean aggregation, long expectedDurationUs) {
+    fixture.widthMhz = widthMhz;
+    fixture.maxRate = Rate.MBPS_24;
+    fixture.rateControl = rateControl;
+    fixture.aggregation = aggregation;
+    Channel channel = fixture.createChannel(0, 5);
+    for (int count = 0; count < 4; count++) {
+      fixture.sendFrame(0, 0);
+    }
+    fixture.runUntil(10_000);
+
+    assertThat(channel.getTotals().transmissionCount()).isEqualTo(4);
+    assertThat(channel.getUsage(0).transmitUs()).isEqualTo(4 * expectedDurationUs);
+    assertThat(fixture.deliveries).hasSize(4);
+  }
+
   @Test
   void enforcesRatePowerAndSizeLimits() {
     fixture.maxRate = Rate.MBPS_24;

@@ -67,7 +67,7 @@ class ScenarioParserTest {
     assertThat(scenario.radio())
         .isEqualTo(
             new ChannelSettings(
-                20, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true, true));
+                20, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true, true, true));
     assertThat(scenario.tower())
         .isEqualTo(new TowerSettings(1, 2, 100, null, new Range(20, 40), OutageSettings.NONE));
     assertThat(scenario.phones())

@@ -25,7 +25,7 @@ class VenueLayoutTest {
   private static final VenueFile VENUE =
       new VenueFile(
           VenueFile.VERSION,
-          new VenueFile.Radio(40, 24, 12, false, true, false),
+          new VenueFile.Radio(40, 24, 12, false, true, false, false),
           new VenueFile.Tower(1, 60, 30),
           List.of(NODE),
           Collections.nCopies(3, NODE),

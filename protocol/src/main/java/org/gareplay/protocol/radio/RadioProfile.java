@@ -5,7 +5,8 @@ package org.gareplay.protocol.radio;
  *
  * @param powerControl if false, every frame leaves at {@code maxPowerDbm}
  * @param rssi if false, every frame arrives with the signal strength {@link #NO_RSSI}
- * @param rateControl if false, every frame leaves at {@code maxRate}
+ * @param rateControl if false, every frame leaves at {@code maxRate}, as an 802.11a frame of 20 MHz
+ * @param aggregates if false, every transmission carries one frame
  */
 public record RadioProfile(
     int widthMhz,
@@ -13,7 +14,8 @@ public record RadioProfile(
     int maxPowerDbm,
     boolean powerControl,
     boolean rssi,
-    boolean rateControl) {
+    boolean rateControl,
+    boolean aggregates) {
   /** The signal strength of a frame that the radio did not measure; see {@link Float#isNaN}. */
   public static final float NO_RSSI = Float.NaN;
 
@@ -34,14 +36,30 @@ public record RadioProfile(
     this(widthMhz, maxRate, maxPowerDbm, powerControl, rssi, true);
   }
 
-  /** Returns how many frames one transmission may aggregate; also the data rate multiplier. */
+  /** Creates the profile of a radio that aggregates frames. */
+  public RadioProfile(
+      int widthMhz,
+      Rate maxRate,
+      int maxPowerDbm,
+      boolean powerControl,
+      boolean rssi,
+      boolean rateControl) {
+    this(widthMhz, maxRate, maxPowerDbm, powerControl, rssi, rateControl, true);
+  }
+
+  /** Returns the width of a transmission in units of 20 MHz, which multiplies the data rate. */
+  public int getWidthFactor() {
+    return rateControl ? widthMhz / 20 : 1;
+  }
+
+  /** Returns how many frames one transmission may carry, under one checksum. */
   public int getAggregation() {
-    return widthMhz / 20;
+    return aggregates ? getWidthFactor() : 1;
   }
 
   /** Returns the duration of one transmission of {@code psduBytes}, link headers included. */
   public int getAirtimeUs(Rate rate, int psduBytes) {
-    int bitsPerSymbol = 4 * rate.getMbps() * getAggregation();
+    int bitsPerSymbol = 4 * rate.getMbps() * getWidthFactor();
     return 20 + 4 * ((22 + 8 * psduBytes + bitsPerSymbol - 1) / bitsPerSymbol);
   }
 
@@ -56,9 +74,9 @@ public record RadioProfile(
     return 1e6 * getAggregation() / getTransmissionIntervalUs(rate);
   }
 
-  /** Returns the data-sheet noise floor of a receiver at this channel width. */
+  /** Returns the data-sheet noise floor of a receiver at the width of a transmission. */
   public double getNoiseDbm() {
-    return -94 + 3.01 * Integer.numberOfTrailingZeros(getAggregation());
+    return -94 + 3.01 * Integer.numberOfTrailingZeros(getWidthFactor());
   }
 
   /** Returns the rate at which a frame leaves if {@code rate} is requested. */

@@ -51,9 +51,10 @@ public record VenueFile(
       int maxPowerDbm,
       boolean powerControl,
       boolean rssi,
-      boolean rateControl) {
+      boolean rateControl,
+      boolean aggregation) {
     public Radio(int widthMhz, int maxRateMbps, int maxPowerDbm) {
-      this(widthMhz, maxRateMbps, maxPowerDbm, true, true, true);
+      this(widthMhz, maxRateMbps, maxPowerDbm, true, true, true, true);
     }
 
     public Radio {
@@ -168,7 +169,8 @@ public record VenueFile(
             radio.maxPowerDbm(),
             radio.powerControl(),
             radio.rssi(),
-            radio.rateControl()),
+            radio.rateControl(),
+            radio.aggregates()),
         new Tower(map.edgesPerSector(), capacity.sectorMbps(), capacity.sectorDownloaderLimit()),
         origins,
         edges,
@@ -197,9 +199,9 @@ public record VenueFile(
       JsonNode root = strictMapper.readTree(Files.readAllBytes(path));
       checkField(root.isObject(), path + ": must be a JSON object", root.getNodeType());
       if (root.path("radio") instanceof ObjectNode radio) {
-        radio.putIfAbsent("power_control", BooleanNode.TRUE);
-        radio.putIfAbsent("rate_control", BooleanNode.TRUE);
-        radio.putIfAbsent("rssi", BooleanNode.TRUE);
+        for (String key : List.of("power_control", "rate_control", "rssi", "aggregation")) {
+          radio.putIfAbsent(key, BooleanNode.TRUE);
+        }
       }
       for (String key : List.of("origins", "edges")) {
         for (JsonNode element : root.path(key)) {
@@ -243,7 +245,8 @@ public record VenueFile(
             radio.maxPowerDbm(),
             radio.powerControl(),
             radio.rssi(),
-            radio.rateControl()),
+            radio.rateControl(),
+            radio.aggregation()),
         tower.sectorMbps(),
         tower.sectorDownloaderLimit());
   }

@@ -37,6 +37,19 @@ class VenueFileTest {
     RadioProfile radio = VenueFile.readFile(file).toCapacity().radio();
     assertThat(radio.rssi()).isFalse();
     assertThat(radio.powerControl()).isTrue();
+    assertThat(radio.getAggregation()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aggregation, 2", "rate_control, 1"})
+  void plansSingleFramesForARadioWithout(String key, int expectedWidthFactor) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("venue.json"),
+            VALID.replace("\"width_mhz\"", "\"" + key + "\": false, \"width_mhz\""));
+    RadioProfile radio = VenueFile.readFile(file).toCapacity().radio();
+    assertThat(radio.getAggregation()).isEqualTo(1);
+    assertThat(radio.getWidthFactor()).isEqualTo(expectedWidthFactor);
   }
 
   @Test
