@@ -91,14 +91,16 @@ public final class MomentBenchmark {
         completeCount++;
       }
     }
+    long firstMs = delaysMs[0];
     Arrays.sort(delaysMs);
     System.out.printf(
         Locale.ROOT,
-        "min %d  p50 %d  p95 %d  max %d ms; %d of %d moments have all angles in full%n",
-        delaysMs[0],
+        "first %d  p50 %d  p95 %d  max %d ms; %d over 200 ms; %d of %d moments have all angles in full%n",
+        firstMs,
         delaysMs[momentCount / 2],
         delaysMs[momentCount * 95 / 100],
         delaysMs[momentCount - 1],
+        Arrays.stream(delaysMs).filter(ms -> ms > 200).count(),
         completeCount,
         momentCount);
   }

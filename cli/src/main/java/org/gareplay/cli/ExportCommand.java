@@ -43,6 +43,9 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--clip", paramLabel = "NAME", description = "Export this clip instead.")
   private @Nullable String clip;
 
+  @Option(names = "--angle", paramLabel = "INDEX", description = "A moment's angle (default: 0).")
+  private int angle;
+
   @Option(
       names = "--rendition",
       paramLabel = "INDEX",
@@ -57,6 +60,9 @@ final class ExportCommand implements Callable<Integer> {
     if (stream != null && clip != null) {
       throw new IllegalArgumentException("expected at most one of --stream and --clip");
     }
+    if (angle != 0 && clip == null) {
+      throw new IllegalArgumentException("--angle needs --clip");
+    }
     String streamName = stream == null ? "live" : stream;
     ObjectNode result = Json.MAPPER.createObjectNode().put("file", file.toString());
     List<Integer> omittedNumbers = new ArrayList<>();
@@ -68,12 +74,12 @@ final class ExportCommand implements Callable<Integer> {
       Remuxer.writeMp4(
           output -> {
             if (clip != null) {
-              downloader.downloadClip(clip, output);
+              downloader.downloadClip(clip, angle, output);
             } else {
               omittedNumbers.addAll(downloader.downloadStream(streamName, streamId, output));
             }
           },
-          clip == null ? null : downloader.getClipRange(clip),
+          clip == null ? null : downloader.getClipRange(clip, angle),
           staged.getPath());
       staged.commitContent();
     }

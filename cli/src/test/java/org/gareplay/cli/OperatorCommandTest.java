@@ -9,6 +9,7 @@ import java.time.Instant;
 import org.gareplay.cli.TestDeployment.Result;
 import org.gareplay.server.api.TimedRecordings;
 import org.gareplay.server.originserver.OriginServer;
+import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +49,17 @@ class OperatorCommandTest {
                   "--streams=goal,main"))
           .hasLineCount(1)
           .containsSubsequence("\"title\":\"1:0\"", "\"duration_ms\":2500", "\"goal\"", "\"main\"");
+      String name = Json.MAPPER.readTree(runSuccessfully("clip", "list")).path("name").asText();
+      for (int angle = 0; angle < 3; angle++) {
+        deployment.runCommand(
+            "export",
+            "--clip=" + name,
+            "--angle=" + angle,
+            directory.resolve(angle + ".mp4").toString());
+      }
+      assertThat(Files.mismatch(directory.resolve("0.mp4"), directory.resolve("1.mp4")))
+          .isPositive();
+      assertThat(directory.resolve("2.mp4")).doesNotExist();
       Result rotation = deployment.runCommand("rotate-key", editor);
       assertThat(rotation.exitCode()).isEqualTo(2);
       assertThat(rotation.error()).contains("needs the role admin");

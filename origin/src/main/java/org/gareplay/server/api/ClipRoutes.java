@@ -222,7 +222,8 @@ public final class ClipRoutes {
 
   /**
    * A fan sees the own submissions, and published clips unless they are hidden. Others give 404. A
-   * moment gets the content of the query's {@code angle}, by default of the first visible one.
+   * moment gets the content of the query's {@code angle}, by default of the first that the caller
+   * may see.
    */
   public static Clip getVisibleClip(OriginReplica replica, Context context, String name) {
     int phoneId = ApiRouter.getPhoneId(context);
@@ -233,11 +234,11 @@ public final class ClipRoutes {
 
   private static Clip selectAngle(MatchState match, Clip clip, int index, int phoneId) {
     List<Clip> angles = clip.listAngles();
+    Predicate<Clip> visible = angle -> phoneId == Clip.OPERATOR || !isAngleHidden(match, angle);
     if (index < 0) {
-      return angles.stream().filter(angle -> !isAngleHidden(match, angle)).findFirst().orElse(clip);
+      return angles.stream().filter(visible).findFirst().orElse(clip);
     }
-    if (index >= angles.size()
-        || (phoneId != Clip.OPERATOR && isAngleHidden(match, angles.get(index)))) {
+    if (index >= angles.size() || !visible.test(angles.get(index))) {
       throw new NotFoundResponse("clip \"" + clip.name() + "\" has no angle " + index);
     }
     return angles.get(index);

@@ -30,19 +30,30 @@ public final class VideoDownloader {
   }
 
   /** Returns the part of {@link #downloadClip}'s output between the clip's in and out points. */
-  public Remuxer.Range getClipRange(String name) throws IOException {
+  public Remuxer.Range getClipRange(String name, int angle) throws IOException {
     JsonNode clip = client.sendRequest("GET", "clips/" + Names.checkClipName(name), null);
     if (clip.path("kind").asText().equals("fan_feed")) {
       throw new IllegalArgumentException(
           "\"" + name + "\" is a live feed; once approved, it is the stream of that name");
     }
-    long inMs = clip.path("in_ms").asLong();
-    return new Remuxer.Range(inMs, inMs + clip.path("duration_ms").asLong());
+    JsonNode video = angle == 0 ? clip : clip.path("moment").path("angles").path(angle);
+    if (video.isMissingNode()) {
+      throw new IllegalArgumentException("clip \"" + name + "\" has no angle " + angle);
+    }
+    long inMs = video.path("in_ms").asLong();
+    return new Remuxer.Range(inMs, inMs + video.path("duration_ms").asLong());
   }
 
-  public void downloadClip(String name, OutputStream output) throws IOException {
+  /** {@code angle} is 0 unless the clip is a moment. */
+  public void downloadClip(String name, int angle, OutputStream output) throws IOException {
     client.downloadBody(
-        "clips/" + Names.checkClipName(name) + "/preview?rendition=" + rendition, output);
+        "clips/"
+            + Names.checkClipName(name)
+            + "/preview?rendition="
+            + rendition
+            + "&angle="
+            + angle,
+        output);
   }
 
   /** Returns the id of each stream that has had {@code name}, oldest first. */

@@ -543,7 +543,7 @@ components:
     ticketToken: {type: http, scheme: bearer, description: A fan's ticket token.}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
-    Angle: {name: angle, in: query, description: Of a moment. The default is its first visible one., schema: {type: integer, minimum: 0, maximum: 15}}
+    Angle: {name: angle, in: query, description: Of a moment. The default is the first that the caller may see., schema: {type: integer, minimum: 0, maximum: 15}}
     StreamId: {name: stream_id, in: query, description: 0 is the latest stream of the name., schema: {type: integer, default: 0}}
     Title: {name: title, in: query, schema: {$ref: "#/components/schemas/Title"}}
   requestBodies:

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import org.gareplay.server.transport.Json;
@@ -39,40 +40,34 @@ class OperatorApiTest {
   }
 
   @Test
-  void shouldAllowEachRoleExactlyItsRoutes() throws Exception {
-    Set<String> expected =
-        new TreeSet<>(
-            List.of(
-                "GET status",
-                "GET session",
-                "GET streams",
-                "GET streams/{name}/segments",
-                "GET streams/{name}/segments/{number}",
-                "GET streams/{name}/preview",
-                "GET clips",
-                "GET clips/{name}",
-                "GET clips/{name}/thumbnail",
-                "GET clips/{name}/preview",
-                "GET tickets"));
-    assertThat(listAllowedRoutes("viewer")).isEqualTo(expected);
+  void shouldAllowEachRoleExactlyItsDocumentedRoutes() throws Exception {
+    Set<String> expected = new TreeSet<>();
+    for (String role : List.of("viewer", "moderator", "editor")) {
+      assertThat(expected.addAll(listDocumentedRoutes(role))).isTrue();
+      assertThat(listAllowedRoutes(role)).as(role).isEqualTo(expected);
+    }
+    assertThat(expected)
+        .contains("POST moments")
+        .doesNotContain("POST keys/rotate", "POST tickets", "POST operators", "GET audit");
+  }
 
-    expected.addAll(
-        List.of("POST clips/{name}/approve", "POST clips/{name}/withdraw", "DELETE feeds/{name}"));
-    assertThat(listAllowedRoutes("moderator")).isEqualTo(expected);
-
-    expected.addAll(
-        List.of(
-            "POST moments",
-            "POST clips",
-            "POST uploads",
-            "PUT clips/{name}/title",
-            "POST clips/{name}/pin",
-            "POST clips/{name}/unpin",
-            "PUT streams/order",
-            "PUT streams/{name}/title",
-            "POST streams/{name}/stop",
-            "POST streams/{name}/resume"));
-    assertThat(listAllowedRoutes("editor")).isEqualTo(expected);
+  /** Returns the routes whose {@code x-role} is {@code role}. */
+  private static List<String> listDocumentedRoutes(String role) throws Exception {
+    byte[] description = origins.sendRequest(0, "none", "GET /openapi.yaml").body();
+    List<String> routes = new ArrayList<>();
+    String path = "";
+    String method = "";
+    for (String line : new String(description, StandardCharsets.UTF_8).lines().toList()) {
+      String key = line.strip().replaceFirst(":$", "");
+      if (line.startsWith("  /")) {
+        path = key.replaceFirst("^/api/v1/", "");
+      } else if (line.matches(" {4}\\w+:")) {
+        method = key.toUpperCase(Locale.ROOT);
+      } else if (key.equals("x-role: " + role)) {
+        routes.add(method + " " + path);
+      }
+    }
+    return routes;
   }
 
   private static Set<String> listAllowedRoutes(String role) throws Exception {
