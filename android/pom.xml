@@ -20,6 +20,12 @@
       <artifactId>gareplay-player</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Robolectric's older version would otherwise be the one that is packaged. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <version>${bouncycastle.version}</version>
+    </dependency>
     <!-- Android sends java.util.logging to logcat. -->
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -67,11 +73,39 @@
 
   <build>
     <plugins>
-      <!-- Maven cannot put an Android archive on a class path. -->
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
         <version>3.2.0</version>
+        <dependencies>
+          <dependency>
+            <groupId>com.android.tools.build</groupId>
+            <artifactId>manifest-merger</artifactId>
+            <version>31.5.2</version>
+          </dependency>
+        </dependencies>
         <executions>
+          <!-- Merges the library's manifest into the app's, with the tool that Gradle uses. -->
+          <execution>
+            <id>merge-manifests</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <mkdir dir="${project.build.directory}/apk"/>
+                <java classname="com.android.manifmerger.Merger" classpathref="maven.plugin.classpath" fork="true" failonerror="true">
+                  <arg value="--main"/>
+                  <arg file="src/main/app/AndroidManifest.xml"/>
+                  <arg value="--libs"/>
+                  <arg file="src/main/AndroidManifest.xml"/>
+                  <arg value="--out"/>
+                  <arg file="${project.build.directory}/apk/AndroidManifest.xml"/>
+                </java>
+              </target>
+            </configuration>
+          </execution>
+          <!-- Maven cannot put an Android archive on a class path. -->
           <execution>
             <phase>process-test-classes</phase>
             <goals>
@@ -113,7 +147,21 @@
               </artifactItems>
             </configuration>
           </execution>
-          <!-- The inputs of scripts/build-apk. -->
+          <!-- For the POM of scripts/build-aar. An app chooses its own logging provider. -->
+          <execution>
+            <id>list-library-dependencies</id>
+            <phase>package</phase>
+            <goals>
+              <goal>list</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <excludeGroupIds>org.gareplay,org.jspecify</excludeGroupIds>
+              <excludeArtifactIds>slf4j-jdk14</excludeArtifactIds>
+              <outputFile>${project.build.directory}/library-dependencies.txt</outputFile>
+            </configuration>
+          </execution>
+          <!-- The inputs of scripts/build-aar and scripts/build-apk. -->
           <execution>
             <id>copy-app-libraries</id>
             <phase>package</phase>

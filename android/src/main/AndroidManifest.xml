@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="utf-8"?>
-<manifest xmlns:android="http://schemas.android.com/apk/res/android"
-    package="org.gareplay.android" android:versionCode="1" android:versionName="0.1.0">
+<!-- The library's manifest, which the build of an app merges into its own. -->
+<manifest xmlns:android="http://schemas.android.com/apk/res/android" package="org.gareplay.android.library">
   <uses-sdk android:minSdkVersion="26" android:targetSdkVersion="35" />
   <uses-permission android:name="android.permission.ACCESS_NETWORK_STATE" />
   <uses-permission android:name="android.permission.CHANGE_NETWORK_STATE" />
@@ -11,25 +11,22 @@
   <uses-permission android:name="android.permission.POST_NOTIFICATIONS" />
   <!-- For the Wi-Fi lock. -->
   <uses-permission android:name="android.permission.WAKE_LOCK" />
+  <!-- For a fan's live camera. They are requested when the fan taps "Go live". -->
+  <uses-permission android:name="android.permission.CAMERA" />
+  <uses-permission android:name="android.permission.MODIFY_AUDIO_SETTINGS" />
+  <uses-permission android:name="android.permission.RECORD_AUDIO" />
+  <!-- The permissions would otherwise hide the app from devices that lack these. -->
+  <uses-feature android:name="android.hardware.camera" android:required="false" />
+  <uses-feature android:name="android.hardware.camera.autofocus" android:required="false" />
+  <uses-feature android:name="android.hardware.microphone" android:required="false" />
 
-  <!-- A backup would copy the ticket. A downloaded profile is checked by its hash, so HTTP suffices. -->
-  <application
-      android:allowBackup="false"
-      android:label="GaReplay"
-      android:usesCleartextTraffic="true"
-      android:theme="@android:style/Theme.DeviceDefault">
-    <activity android:name=".JoinActivity" android:configChanges="orientation|screenSize" android:exported="true">
-      <intent-filter>
-        <action android:name="android.intent.action.MAIN" />
-        <category android:name="android.intent.category.LAUNCHER" />
-      </intent-filter>
-      <intent-filter>
-        <action android:name="android.intent.action.VIEW" />
-        <category android:name="android.intent.category.DEFAULT" />
-        <category android:name="android.intent.category.BROWSABLE" />
-        <data android:scheme="gareplay" android:host="join" />
-      </intent-filter>
-    </activity>
-    <service android:name=".FanService" android:exported="false" android:foregroundServiceType="connectedDevice" />
+  <application>
+    <activity
+        android:name="org.gareplay.android.FanPageActivity"
+        android:configChanges="keyboardHidden|orientation|screenLayout|screenSize|smallestScreenSize|uiMode"
+        android:exported="false"
+        android:theme="@android:style/Theme.DeviceDefault.NoActionBar"
+        android:windowSoftInputMode="adjustResize" />
+    <service android:name="org.gareplay.android.FanService" android:exported="false" android:foregroundServiceType="connectedDevice" />
   </application>
 </manifest>

@@ -13,7 +13,7 @@ final class StoredLimits {
   private final SharedPreferences preferences;
 
   StoredLimits(Context context) {
-    preferences = context.getSharedPreferences("limits", Context.MODE_PRIVATE);
+    preferences = context.getSharedPreferences(GaReplay.PREFERENCES_NAME, Context.MODE_PRIVATE);
   }
 
   DutyLimits loadLimits() {

@@ -14,16 +14,26 @@ import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.JoinLink;
 import org.gareplay.client.VenueProfile;
+import org.gareplay.player.Branding;
 import org.gareplay.player.FanServer;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener;
 
 /** One stay in a venue: the client, its networks and the fan page's server. Not thread-safe. */
 final class VenueSession implements AutoCloseable {
-  private static final String PAGE_HOST = "127.0.0.1";
+  enum Status {
+    OUTDATED,
+    NO_CELLULAR,
+    NO_WIFI,
+    SHARING
+  }
+
+  static final String PAGE_HOST = "127.0.0.1";
   private static final String MAIN_STREAM = "live";
 
   private final Context context;
   private final Handler handler;
-  private final Consumer<String> statusListener;
+  private final Consumer<Status> statusListener;
   private final JoinLink link;
   private final VenueProfile venue;
   private final ClientBuilder builder;
@@ -32,13 +42,14 @@ final class VenueSession implements AutoCloseable {
   private final StoredLimits limits;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private int port;
+  private boolean outdated;
 
   /**
    * Validates {@code link} and starts nothing. All later calls must run on {@code handler}.
    *
    * @throws IllegalArgumentException if the profile or the ticket is malformed
    */
-  VenueSession(Context context, Handler handler, JoinLink link, Consumer<String> statusListener) {
+  VenueSession(Context context, Handler handler, JoinLink link, Consumer<Status> statusListener) {
     this.context = context;
     this.handler = handler;
     this.link = link;
@@ -47,12 +58,13 @@ final class VenueSession implements AutoCloseable {
     venue = VenueProfile.parseProfile(link.profileText());
     builder =
         new ClientBuilder(
-            venue, link.ticketToken(), context.getCacheDir().toPath().resolve("content"));
+            venue, link.ticketToken(), context.getCacheDir().toPath().resolve("gareplay"));
     radio = new WifiRadio(link.radioUri(), venue.radio(), this::reportStatus);
   }
 
   /** Starts the client, and serves the page on {@code preferredPort} if that is free. */
-  void startSession(int preferredPort) throws IOException {
+  void startSession(int preferredPort, Branding branding, Runnable leaveListener)
+      throws IOException {
     PowerMonitor power = new PowerMonitor(context, handler);
     closeActions.push(power::close);
     GaReplayClient client =
@@ -63,6 +75,7 @@ final class VenueSession implements AutoCloseable {
             .startClient(radio);
     closeActions.push(client::close);
     client.setDutyLimits(limits.loadLimits());
+    client.addListener(new VersionListener());
     requestNetwork(
         new NetworkRequest.Builder()
             .addTransportType(NetworkCapabilities.TRANSPORT_CELLULAR)
@@ -70,14 +83,20 @@ final class VenueSession implements AutoCloseable {
         cellular);
     requestNetwork(
         new NetworkRequest.Builder().addTransportType(NetworkCapabilities.TRANSPORT_WIFI), radio);
+    FanServer server;
     try {
-      startServer(client, preferredPort);
+      server = startServer(client, preferredPort);
     } catch (IOException e) {
       if (!(e.getCause() instanceof BindException)) {
         throw e;
       }
-      startServer(client, 0);
+      server = startServer(client, 0);
     }
+    closeActions.push(server::close);
+    server.setBranding(branding);
+    server.setLeaveListener(leaveListener);
+    server.setLimitsListener(limits::saveLimits);
+    port = server.getPort();
     client.subscribeStream(MAIN_STREAM);
     reportStatus();
   }
@@ -97,7 +116,7 @@ final class VenueSession implements AutoCloseable {
     }
   }
 
-  private void startServer(GaReplayClient client, int requestedPort) throws IOException {
+  private FanServer startServer(GaReplayClient client, int requestedPort) throws IOException {
     FanServer.Options options =
         new FanServer.Options(
             PAGE_HOST,
@@ -107,10 +126,7 @@ final class VenueSession implements AutoCloseable {
             MAIN_STREAM,
             limits.loadLimits(),
             venue.createTlsContext());
-    FanServer server = FanServer.start(client, options, cellular);
-    closeActions.push(server::close);
-    server.setLimitsListener(limits::saveLimits);
-    port = server.getPort();
+    return FanServer.start(client, options, cellular);
   }
 
   private void requestNetwork(
@@ -120,13 +136,45 @@ final class VenueSession implements AutoCloseable {
     closeActions.push(() -> connectivity.unregisterNetworkCallback(callback));
   }
 
-  private void reportStatus() {
+  Status getStatus() {
+    if (outdated) {
+      return Status.OUTDATED;
+    }
     if (!cellular.isConnected()) {
-      statusListener.accept("Turn on mobile data to get video.");
-    } else if (!radio.isConnected()) {
-      statusListener.accept("Join the venue's Wi-Fi to get video from nearby phones.");
-    } else {
-      statusListener.accept("Sharing video with nearby phones.");
+      return Status.NO_CELLULAR;
+    }
+    return radio.isConnected() ? Status.SHARING : Status.NO_WIFI;
+  }
+
+  private void reportStatus() {
+    statusListener.accept(getStatus());
+  }
+
+  /** Follows whether the edge has another protocol version. */
+  private final class VersionListener implements PhoneListener {
+    @Override
+    public void onSegmentPlayed(
+        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {}
+
+    @Override
+    public void onFailure(Failure failure) {
+      postOutdated(failure == Failure.UNSUPPORTED_VERSION);
+    }
+
+    @Override
+    public void onRejectionEnded() {
+      postOutdated(false);
+    }
+
+    private void postOutdated(boolean newOutdated) {
+      handler.post(
+          () -> {
+            boolean open = !closeActions.isEmpty();
+            if (open && outdated != newOutdated) {
+              outdated = newOutdated;
+              reportStatus();
+            }
+          });
     }
   }
 }

@@ -1,2 +1,2 @@
-/** The Android app: a foreground service that runs the client and serves the fan page. */
+/** The Android library: a foreground service that runs the client, and the fan page's activity. */
 package org.gareplay.android;

@@ -1,5 +1,6 @@
 package org.gareplay.android;
 
+import static android.content.pm.PackageManager.PERMISSION_DENIED;
 import static android.net.NetworkCapabilities.TRANSPORT_CELLULAR;
 import static android.net.NetworkCapabilities.TRANSPORT_WIFI;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import static org.robolectric.Shadows.shadowOf;
 import android.app.Application;
 import android.app.Notification;
 import android.app.NotificationManager;
+import android.content.Context;
 import android.content.DialogInterface;
 import android.content.Intent;
 import android.net.ConnectivityManager;
@@ -18,14 +20,27 @@ import android.net.wifi.WifiManager;
 import android.os.BatteryManager;
 import android.os.Handler;
 import android.os.Looper;
+import android.webkit.WebView;
 import android.widget.TextView;
+import java.io.DataOutputStream;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.awaitility.Awaitility;
+import org.gareplay.android.app.JoinActivity;
+import org.gareplay.client.JoinLink;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.After;
 import org.junit.ClassRule;
 import org.junit.Test;
@@ -44,7 +59,7 @@ import org.robolectric.shadows.ShadowAlertDialog;
 @RunWith(RobolectricTestRunner.class)
 @Config(
     sdk = {26, 35},
-    shadows = {TestNetworks.class, TestNetworks.ResolvingNetwork.class})
+    shadows = {TestWifi.class, TestNetworks.class, TestNetworks.ResolvingNetwork.class})
 @GraphicsMode(GraphicsMode.Mode.LEGACY)
 @ConscryptMode(ConscryptMode.Mode.ON)
 public class AppTest {
@@ -71,7 +86,7 @@ public class AppTest {
         .contains("<video");
     waitForStatus("Turn on mobile data");
     Network firstCellular = networks.connectNetwork(TRANSPORT_CELLULAR, "rmnet0");
-    waitForStatus("Join the venue's Wi-Fi");
+    waitForStatus("Join the venue’s Wi-Fi");
     Network firstWifi = networks.connectNetwork(TRANSPORT_WIFI, "wlan0");
     waitForStatus("Sharing video");
     waitForNewVerifiedSegment(page);
@@ -111,7 +126,7 @@ public class AppTest {
   public void restartUsesTheSavedLinkAndPortDespiteALaterInvalidLink() throws Exception {
     FanPage page = joinVenue();
     String link = VENUE.createLink();
-    JoinActivity activity = openLink(link.substring(0, link.length() - 8));
+    FanPageActivity activity = openLink(link.substring(0, link.length() - 8));
     waitUntil(() -> getMessage(activity).contains("damaged"));
     assertThat(page.fetchState().get("stream").textValue()).isEqualTo("live");
     String settings =
@@ -133,11 +148,90 @@ public class AppTest {
 
   @Test
   public void launchWithoutTicketAsksForOne() {
-    JoinActivity activity = Robolectric.buildActivity(JoinActivity.class).setup().get();
-    service.get().onStartCommand(shadowOf(application).getNextStartedService(), 0, 1);
+    FanPageActivity activity = launchApp(null);
+    startService();
 
     waitUntil(() -> getMessage(activity).contains("scan its QR code"));
+    waitUntil(shadowOf(service.get())::isStoppedBySelf);
+  }
+
+  @Test
+  public void reopensWithoutAskingAndLeavesFromThePageWithoutNotifications() throws Exception {
+    FanPage page = joinVenue();
+    long startedAtMs = page.fetchState().get("started_at_ms").longValue();
+    FanPageActivity activity = launchApp(VENUE.createLink());
+    startService();
+    assertThat(awaitPage(activity)).isEqualTo(page);
+    assertThat(page.fetchState().get("started_at_ms").longValue()).isEqualTo(startedAtMs);
+
+    page.sendRequest("POST", "api/leave", "");
     assertThat(shadowOf(service.get()).isStoppedBySelf()).isTrue();
+    destroyService();
+    waitUntil(activity::isFinishing);
+    service = Robolectric.buildService(FanService.class).create();
+  }
+
+  @Test
+  public void offersAnUpdateForANewerProfile() throws Exception {
+    assertUpdateIsOffered(openLink(editProfile("version=1", "version=2")));
+  }
+
+  @Test
+  public void offersAnUpdateForANewerEdge() throws Exception {
+    try (ServerSocket edge = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      FanPageActivity activity =
+          openLink(editProfile("192.0.2.1 7200", "127.0.0.1 " + edge.getLocalPort()));
+      awaitPage(activity);
+      networks.connectNetwork(TRANSPORT_CELLULAR, "rmnet0");
+      try (Socket connection = edge.accept()) {
+        byte[] rejection = new DownlinkMessage.TicketRejected(Frame.VERSION + 1).toBytes();
+        DataOutputStream output = new DataOutputStream(connection.getOutputStream());
+        output.writeInt(rejection.length);
+        output.write(rejection);
+
+        assertUpdateIsOffered(activity);
+        waitForStatus("Please update this app");
+      }
+    }
+  }
+
+  @Test
+  @Config(sdk = 35, qualifiers = "de-rDE")
+  public void usesTheBrandingInTheAppsAssetsAndItsLanguage() throws Exception {
+    File assets = VENUE.newFile();
+    try (ZipOutputStream zip = new ZipOutputStream(new FileOutputStream(assets))) {
+      zip.putNextEntry(new ZipEntry("assets/gareplay/branding.json"));
+      zip.write("{\"name\": \"Rovers\"}".getBytes(StandardCharsets.UTF_8));
+    }
+    application.getAssets().addAssetPath(assets.getPath());
+    service = Robolectric.buildService(FanService.class).create();
+
+    FanPage page = joinVenue();
+    waitForStatus("Schalte mobile Daten ein");
+    assertThat(shadowOf(findNotification()).getContentTitle().toString()).isEqualTo("Rovers");
+    assertThat(page.sendRequest("GET", "branding.js", "").body())
+        .asString(StandardCharsets.UTF_8)
+        .contains("Rovers");
+  }
+
+  @Test
+  public void keepsTheTicketAndLimitsOfTheEarlierRelease() throws Exception {
+    application
+        .getSharedPreferences("session", Context.MODE_PRIVATE)
+        .edit()
+        .putString("link", VENUE.createLink())
+        .apply();
+    application
+        .getSharedPreferences("limits", Context.MODE_PRIVATE)
+        .edit()
+        .putBoolean("head_duty_allowed", false)
+        .putLong("min_battery_level_bits", Double.doubleToLongBits(0.4))
+        .putLong("max_mobile_bytes", 5)
+        .apply();
+
+    assertThat(awaitPage(openLink(null)).fetchState().get("settings").toString())
+        .isEqualTo(
+            "{\"head_duty_allowed\":false,\"min_battery_level\":0.4,\"max_mobile_bytes\":5}");
   }
 
   @Test
@@ -153,29 +247,66 @@ public class AppTest {
   }
 
   private FanPage joinVenue() throws Exception {
-    JoinActivity activity = openLink(VENUE.createLink());
-    waitUntil(activity::isFinishing);
+    FanPage page = awaitPage(openLink(VENUE.createLink()));
     assertThat(shadowOf(service.get()).getLastForegroundNotification()).isNotNull();
     assertThat(getWifiLockCount()).isEqualTo(2);
-    return new FanPage(URI.create(shadowOf(activity).getNextStartedActivity().getDataString()));
+    return page;
   }
 
-  /** Opens {@code link} and confirms it, and then starts the service as Android would. */
-  private JoinActivity openLink(String link) {
-    Intent intent = new Intent(Intent.ACTION_VIEW, Uri.parse(link));
-    JoinActivity activity = Robolectric.buildActivity(JoinActivity.class, intent).setup().get();
+  /** The Wi-Fi lock needs the app's own activity in the foreground, and so no browser. */
+  private static FanPage awaitPage(FanPageActivity activity) {
+    waitUntil(() -> activity.findViewById(android.R.id.primary) != null);
+    assertThat(activity.isFinishing()).isFalse();
+    WebView view = activity.findViewById(android.R.id.primary);
+    return new FanPage(URI.create(shadowOf(view).getLastLoadedUrl()));
+  }
+
+  private void assertUpdateIsOffered(FanPageActivity activity) {
+    waitUntil(() -> getMessage(activity).startsWith("Please update this app"));
+    acceptDialog();
+    assertThat(shadowOf(application).getNextStartedActivity().getDataString())
+        .isEqualTo("market://details?id=" + application.getPackageName());
+  }
+
+  private static String editProfile(String text, String replacement) throws Exception {
+    JoinLink link = JoinLink.resolveLink(VENUE.createLink());
+    assertThat(link.profileText()).contains(text);
+    return new JoinLink(
+            link.profileText().replace(text, replacement), link.ticketToken(), link.radioUri())
+        .formatLink();
+  }
+
+  /** Starts the app, and then the library's activity as Android would. */
+  private FanPageActivity launchApp(String link) {
+    Intent intent = new Intent(Intent.ACTION_VIEW, link == null ? null : Uri.parse(link));
+    Robolectric.buildActivity(JoinActivity.class, intent).setup();
+    Intent started = shadowOf(application).getNextStartedActivity();
+    return Robolectric.buildActivity(FanPageActivity.class, started).setup().get();
+  }
+
+  /** Opens and confirms {@code link}, denies notifications, and starts the service. */
+  private FanPageActivity openLink(String link) {
+    FanPageActivity activity = launchApp(link);
     assertThat(shadowOf(application).peekNextStartedService()).isNull();
+    acceptDialog();
+    var request = shadowOf(activity).getLastRequestedPermission();
+    if (request != null) {
+      activity.onRequestPermissionsResult(
+          request.requestCode, request.requestedPermissions, new int[] {PERMISSION_DENIED});
+    }
+    startService();
+    return activity;
+  }
+
+  private void startService() {
+    service.get().onStartCommand(shadowOf(application).getNextStartedService(), 0, 1);
+  }
+
+  private static void acceptDialog() {
     ShadowAlertDialog.getLatestAlertDialog()
         .getButton(DialogInterface.BUTTON_POSITIVE)
         .performClick();
     shadowOf(Looper.getMainLooper()).idle();
-    var request = shadowOf(activity).getLastRequestedPermission();
-    if (request != null) {
-      activity.onRequestPermissionsResult(
-          request.requestCode, request.requestedPermissions, new int[1]);
-    }
-    service.get().onStartCommand(shadowOf(application).getNextStartedService(), 0, 1);
-    return activity;
   }
 
   /** Waits for a segment with the source's hash that is captured at least a second from now. */
@@ -211,8 +342,9 @@ public class AppTest {
     return shadowOf(application.getSystemService(WifiManager.class)).getActiveLockCount();
   }
 
-  private static String getMessage(JoinActivity activity) {
-    return activity.<TextView>findViewById(android.R.id.message).getText().toString();
+  private static String getMessage(FanPageActivity activity) {
+    TextView view = activity.findViewById(android.R.id.message);
+    return view == null ? "" : view.getText().toString();
   }
 
   private static void waitUntil(Callable<Boolean> condition) {

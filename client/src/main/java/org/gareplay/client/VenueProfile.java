@@ -62,6 +62,7 @@ public record VenueProfile(
   /**
    * Parses the output of {@link #formatProfile}, which has the syntax of {@link Properties}.
    *
+   * @throws NewerProfileException if the profile has a later format
    * @throws IllegalArgumentException naming the key that is missing or malformed
    */
   public static VenueProfile parseProfile(String text) {
@@ -71,7 +72,10 @@ public record VenueProfile(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    matchValue(properties, "version", FORMAT_VERSION, FORMAT_VERSION);
+    String version = matchValue(properties, "version", "[1-9]\\d*", FORMAT_VERSION).group();
+    if (!version.equals(FORMAT_VERSION)) {
+      throw new NewerProfileException(version, FORMAT_VERSION);
+    }
     int edgesPerSector = parseCount(properties, "edges_per_sector");
     int blockCount = parseCount(properties, "block_count");
     int sectorCount = 0;

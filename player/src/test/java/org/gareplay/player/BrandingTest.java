@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BrandingTest {
   private static final Path PAGE_DIRECTORY = Path.of("src/main/resources/org/gareplay/player/page");
+  private static final Path ANDROID_DIRECTORY = Path.of("../android/src/main/java");
+  private static final Pattern JAVA_TEXT = Pattern.compile("translate\\(\\s*\"([^\"]+)\"");
   private static final Pattern SCRIPT_TEXT = Pattern.compile("translate\\(\\s*'([^']+)'");
   private static final Pattern MARKUP_TEXT =
       Pattern.compile("(?:>\\s*|(?:aria-label|placeholder|data-rule)=\")([^<\"\\s][^<\"]*)");
@@ -26,14 +28,9 @@ class BrandingTest {
   @Test
   void germanTranslationHasExactlyTheTextsInUse() throws IOException {
     Set<String> texts = new TreeSet<>();
-    try (Stream<Path> files = Files.list(PAGE_DIRECTORY)) {
-      for (Path file : files.toList()) {
-        (file.endsWith("index.html") ? MARKUP_TEXT : SCRIPT_TEXT)
-            .matcher(Files.readString(file))
-            .results()
-            .forEach(match -> texts.add(match.group(1).strip()));
-      }
-    }
+    texts.addAll(findTexts(PAGE_DIRECTORY, ".html", MARKUP_TEXT));
+    texts.addAll(findTexts(PAGE_DIRECTORY, ".js", SCRIPT_TEXT));
+    texts.addAll(findTexts(ANDROID_DIRECTORY, ".java", JAVA_TEXT));
 
     assertThat(Branding.DEFAULT.describeTexts("de").get("texts").fieldNames())
         .toIterable()
@@ -92,6 +89,20 @@ class BrandingTest {
     assertThatThrownBy(() -> Branding.loadBranding(directory))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  private static Set<String> findTexts(Path root, String extension, Pattern pattern)
+      throws IOException {
+    Set<String> texts = new TreeSet<>();
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(extension)).toList()) {
+        pattern
+            .matcher(Files.readString(file))
+            .results()
+            .forEach(match -> texts.add(match.group(1).strip()));
+      }
+    }
+    return texts;
   }
 
   private void writeFile(String name, String singleQuotedJson) throws IOException {

@@ -2,6 +2,4 @@
 -dontobfuscate
 -dontoptimize
 -keepattributes SourceFile,LineNumberTable,Signature,InnerClasses,EnclosingMethod,*Annotation*
--keep class org.gareplay.** { *; }
 -keep class org.slf4j.jul.** { *; }
--keepclassmembers enum * { public static **[] values(); public static ** valueOf(java.lang.String); }
