@@ -167,8 +167,11 @@ public final class FanPageActivity extends Activity {
     }
   }
 
+  /** An open page stays, because it repeats the message and has the Leave button. */
   private void offerUpdate(String message) {
-    showMessage(message);
+    if (page == null) {
+      showMessage(message);
+    }
     new AlertDialog.Builder(this)
         .setMessage(message)
         .setPositiveButton(translate("Update"), (dialog, button) -> openAppStore())

@@ -161,10 +161,9 @@ public final class FanService extends Service {
   }
 
   private void reportSession(VenueSession current) {
+    sendResult(RESULT_JOINED, current.getPageUrl());
     if (current.getStatus() == VenueSession.Status.OUTDATED) {
       sendResult(RESULT_OUTDATED, describeStatus(current.getStatus()));
-    } else {
-      sendResult(RESULT_JOINED, current.getPageUrl());
     }
   }
 

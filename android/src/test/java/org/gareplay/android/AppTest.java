@@ -173,12 +173,13 @@ public class AppTest {
 
   @Test
   public void offersAnUpdateForANewerProfile() throws Exception {
-    assertUpdateIsOffered(openLink(editProfile("version=1", "version=2")));
+    openLink(editProfile("version=1", "version=2"));
+    assertUpdateIsOffered();
   }
 
   @Test
   public void offersAnUpdateForANewerEdge() throws Exception {
-    try (ServerSocket edge = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket edge = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       FanPageActivity activity =
           openLink(editProfile("192.0.2.1 7200", "127.0.0.1 " + edge.getLocalPort()));
       awaitPage(activity);
@@ -189,7 +190,8 @@ public class AppTest {
         output.writeInt(rejection.length);
         output.write(rejection);
 
-        assertUpdateIsOffered(activity);
+        assertUpdateIsOffered();
+        awaitPage(activity);
         waitForStatus("Please update this app");
       }
     }
@@ -261,8 +263,13 @@ public class AppTest {
     return new FanPage(URI.create(shadowOf(view).getLastLoadedUrl()));
   }
 
-  private void assertUpdateIsOffered(FanPageActivity activity) {
-    waitUntil(() -> getMessage(activity).startsWith("Please update this app"));
+  private void assertUpdateIsOffered() {
+    waitUntil(
+        () ->
+            shadowOf(ShadowAlertDialog.getLatestAlertDialog())
+                .getMessage()
+                .toString()
+                .startsWith("Please update this app"));
     acceptDialog();
     assertThat(shadowOf(application).getNextStartedActivity().getDataString())
         .isEqualTo("market://details?id=" + application.getPackageName());

@@ -269,7 +269,7 @@ class FanServerTest {
   void reloadReturnsAFillerWhileTheCameraPauses() throws Exception {
     client.playSegments(segments, 0, 1);
     long fillerSequence = fetchFirstSequence() + 1;
-    client.hlsTimeMs += 5000;
+    client.hlsTimeMs = 5000;
 
     assertThat(fetchText("/live/index.m3u8?_HLS_msn=" + fillerSequence).body())
         .containsSubsequence("full main", "paused main");
