@@ -1,5 +1,7 @@
 # The Android app
 
+The browser tab described here was replaced; see `android-library.md`.
+
 ## Problem
 
 `client` and `player` promised to run on Android, but no app existed. The library could not keep its sockets on cellular, did not know the origin's address, and had a clock that stops in deep sleep.
