@@ -116,7 +116,13 @@ final class ReleaseFixture {
 
   /** Asserts that replica {@code id} serves the match of {@code fixture-match.bash}. */
   void assertServesMatch(LoopbackOrigins origins, int id, String pendingUpload) throws Exception {
-    assertContainsFields(origins.requestAsOperator(id, "GET streams"), "streams");
+    // An ended fan camera is archived once the wall clock is 15 minutes past the fixture's
+    // creation.
+    JsonNode streams = origins.requestAsOperator(id, "GET streams");
+    if (!readExpected("streams").path("archived").isMissingNode()) {
+      streams.withArrayProperty("streams").addAll(streams.withArrayProperty("archived"));
+    }
+    assertContainsFields(streams, "streams");
     assertContainsFields(origins.requestAsOperator(id, "GET clips"), "clips");
     for (int rendition = 0; rendition < 2; rendition++) {
       String expectedName = "segments-" + rendition;
