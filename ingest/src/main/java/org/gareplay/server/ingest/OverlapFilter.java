@@ -31,15 +31,17 @@ final class OverlapFilter {
   void addPicture(Decoder.Frame picture, long cutUs) {
     long timestampUs = getTimestampUs(picture);
     boolean timed = timestampUs != DecoderLog.NO_TIMESTAMP;
-    boolean restarted =
-        timed && previousUs != DecoderLog.NO_TIMESTAMP && subtractUs(timestampUs, previousUs) < 0;
+    long stepUs =
+        timed && previousUs != DecoderLog.NO_TIMESTAMP ? subtractUs(timestampUs, previousUs) : 0;
     previousUs = timed ? timestampUs : previousUs;
+    // In MPEG-PS, the first repeated picture may get the timestamp of a later one.
     if (resumeUs != DecoderLog.NO_TIMESTAMP
+        && stepUs > -MAX_REORDERING_US
         && (!timed || subtractUs(timestampUs, resumeUs) < -MAX_ROUNDING_ERROR_US)) {
       return;
     }
     resumeUs = DecoderLog.NO_TIMESTAMP;
-    if (restarted || held.size() == MAX_HELD_PICTURE_COUNT) {
+    if (stepUs < 0 || held.size() == MAX_HELD_PICTURE_COUNT) {
       releasePictures();
     }
     held.add(picture);

@@ -24,7 +24,7 @@ final class PartSplitter implements Demuxer.PacketSink {
   /** Covers the timeouts for video without timestamps. */
   private static final int MAX_HELD_VIDEO_BYTES = 1 << 20;
 
-  private static final int MAX_HELD_BYTES = 64 << 20;
+  private static final int MAX_HELD_BYTES = 32 << 20;
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final Input input;

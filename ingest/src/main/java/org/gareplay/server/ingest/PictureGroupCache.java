@@ -9,8 +9,8 @@ import org.gareplay.server.ingest.Demuxer.Packet;
  * decoding time.
  */
 final class PictureGroupCache {
-  /** Ten seconds at 50 Mbit/s. Beyond that, a new decoder waits for the next entry point. */
-  private static final int MAX_BYTES = 64 << 20;
+  /** Ten seconds at 25 Mbit/s. Beyond that, a new decoder waits for the next entry point. */
+  private static final int MAX_BYTES = 32 << 20;
 
   /** Pictures that follow a key frame by less than this may refer to the previous group. */
   private static final long MAX_LEADING_US = 200_000;

@@ -28,8 +28,8 @@ final class ProgramStreamDemuxer implements Demuxer {
   /** The stream ids of a system header that stand for all audio and for all video. */
   private static final List<Integer> WILDCARD_IDS = List.of(0xb8, 0xb9);
 
-  /** A track has been replaced if one that began after its last packet has so many. */
-  private static final int MAX_UNSELECTED_PACKET_COUNT = 8;
+  /** A track has been replaced if one that began after its last packet has lasted so long. */
+  private static final long MAX_UNSELECTED_US = 1_000_000;
 
   /** Video without a recognised entry point in so many packets is left to ffmpeg's probe. */
   private static final int MAX_UNRECOGNISED_PACKET_COUNT = 4096;
@@ -40,6 +40,7 @@ final class ProgramStreamDemuxer implements Demuxer {
     private final boolean video;
     private final long firstPacketNumber;
     private long lastPacketNumber;
+    private long startUs = DecoderLog.NO_TIMESTAMP;
     private int packetCount;
     private @Nullable MpegCodec codec;
 
@@ -150,7 +151,7 @@ final class ProgramStreamDemuxer implements Demuxer {
 
   private void readMedia(int id, PesHeader header, byte[] bytes, PacketSink sink)
       throws IOException {
-    Stream stream = countPacket(id, header.isVideo());
+    Stream stream = countPacket(id, header);
     int declaredType = declaredTypesById.getOrDefault(id, 0);
     MpegCodec found = null;
     if (stream.video) {
@@ -176,7 +177,8 @@ final class ProgramStreamDemuxer implements Demuxer {
     }
   }
 
-  private Stream countPacket(int id, boolean video) {
+  private Stream countPacket(int id, PesHeader header) {
+    boolean video = header.isVideo();
     packetNumber++;
     Stream stream =
         streams.stream()
@@ -188,7 +190,11 @@ final class ProgramStreamDemuxer implements Demuxer {
     }
     stream.packetCount = Math.min(MAX_UNRECOGNISED_PACKET_COUNT, stream.packetCount + 1);
     stream.lastPacketNumber = packetNumber;
-    if (stream.packetCount == MAX_UNSELECTED_PACKET_COUNT && !input.selectsAudioTrack()) {
+    long timestampUs = header.decodingUs();
+    stream.startUs = stream.startUs == DecoderLog.NO_TIMESTAMP ? timestampUs : stream.startUs;
+    if (timestampUs != DecoderLog.NO_TIMESTAMP
+        && timestampUs - stream.startUs > MAX_UNSELECTED_US
+        && !input.selectsAudioTrack()) {
       streams.removeIf(
           other -> other.video == video && other.lastPacketNumber < stream.firstPacketNumber);
     }

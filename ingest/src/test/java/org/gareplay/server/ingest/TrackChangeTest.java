@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each sender connects once, and each of the 180 frames and 6 tones of its video must arrive. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -82,13 +84,50 @@ class TrackChangeTest {
     checkOutput(transferStream(transport, stream), ".".repeat(30) + TONE.repeat(3));
   }
 
-  @Test
-  void followsAChangeOfAudioWhereTheTimestampsRestart() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"mpegts -bf 2,mp2", "flv,pcm_s16le -ar 44100"})
+  void followsAChangeOfAudioWhereTheTimestampsRestart(String muxer, String codec) throws Exception {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    stream.write(createStream("-t 3 -bf 2 -f mpegts"));
-    stream.write(createStream("-ss 3 -bf 2 -c:a mp2 -f mpegts"));
+    stream.write(createStream("-t 3 -f " + muxer));
+    stream.write(createStream("-ss 3 -c:a %s -f %s".formatted(codec, muxer)));
 
     checkOutput(transferStream(Transport.LISTENER, stream.toByteArray()), TONE.repeat(6));
+  }
+
+  /** ffmpeg itself fetches the segments, so only a new connection can follow the change. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-c:a mp2", "-streamid 1:0x201", "-c:v mpeg2video"})
+  void reportsAChangeInLiveHls(String change) throws Exception {
+    Files.write(directory.resolve("0.ts"), createStream("-t 2 -f mpegts"));
+    Files.write(
+        directory.resolve("1.ts"),
+        createStream("-vf negate -output_ts_offset 2 -tables_version 1 -f mpegts " + change));
+    try (TestFileServer server = new TestFileServer(directory)) {
+      String url = server.getUrl(writeLivePlaylist("0.ts", "1.ts"));
+
+      assertThatThrownBy(() -> readLocation(url, 9))
+          .hasMessageMatching(".*(added an audio track|codec may have changed)");
+    }
+  }
+
+  @Test
+  void addsLateLatmOfLiveHls() throws Exception {
+    Files.write(
+        directory.resolve("0.ts"), createStream("-af atrim=1 -mpegts_flags latm -f mpegts"));
+    try (TestFileServer server = new TestFileServer(directory)) {
+      Recording recording = readLocation(server.getUrl(writeLivePlaylist("0.ts")), 2);
+
+      assertThat(NumberedVideo.describeTone(TestVideos.saveRecording(directory, recording)))
+          .startsWith(".".repeat(10) + TONE.repeat(3));
+    }
+  }
+
+  private Path writeLivePlaylist(String... segmentNames) throws IOException {
+    return Files.writeString(
+        directory.resolve("live.m3u8"),
+        "#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXTINF:6,\n"
+            + String.join("\n#EXTINF:6,\n", segmentNames)
+            + "\n");
   }
 
   private void checkOutput(Recording recording, String expectedTone) throws IOException {
@@ -104,11 +143,11 @@ class TrackChangeTest {
   private Recording transferStream(Transport transport, byte[] stream) throws Exception {
     Path file = directory.resolve("source");
     return switch (transport) {
-      case FILE -> readLocation(Files.write(file, stream).toString());
+      case FILE -> readLocation(Files.write(file, stream).toString(), 9);
       case UPLOAD -> TestVideos.normaliseUpload(Files.write(file, stream));
       case HTTP -> {
         try (TestWebServer server = new TestWebServer(true, name -> stream)) {
-          yield readLocation(server.getUrl("camera"));
+          yield readLocation(server.getUrl("camera"), 9);
         }
       }
       case LISTENER -> {
@@ -131,16 +170,17 @@ class TrackChangeTest {
   }
 
   private static FutureTask<Recording> startReader(String location) {
-    FutureTask<Recording> recording = new FutureTask<>(() -> readLocation(location));
+    FutureTask<Recording> recording = new FutureTask<>(() -> readLocation(location, 9));
     new Thread(recording).start();
     return recording;
   }
 
   /** A pipeline, unlike a camera, makes no second connection. */
-  private static Recording readLocation(String location) throws IOException {
+  private static Recording readLocation(String location, int segmentCount) throws IOException {
     Input input = new CameraInput(location, null, false).resolveInput();
     try (Pipeline pipeline = new Pipeline(input, TestVideos.SMALL_FORMAT)) {
-      return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 9);
+      return Recording.readSegments(
+          TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, segmentCount);
     }
   }
 
