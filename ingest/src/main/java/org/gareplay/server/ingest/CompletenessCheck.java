@@ -35,12 +35,13 @@ final class CompletenessCheck {
   /** A splice of these looks like lost packets, and may restart the timestamps. */
   private static final List<String> SPLICEABLE_FORMATS = List.of("mpegts", "mpeg");
 
-  /** These declare a duration, and nothing else that tells their end. */
-  private static final List<String> TIMED_FORMATS = List.of("flv", "asf", "mxf");
+  /** These declare a duration, but no size. */
+  private static final List<String> TIMED_FORMATS = List.of("flv", "mxf");
 
   private final Input input;
   private final TrackCoverage decodedVideo = new TrackCoverage();
   private final TrackCoverage decodedAudio = new TrackCoverage();
+  private long firstPictureUs = DecoderLog.NO_TIMESTAMP;
 
   CompletenessCheck(Input input) {
     this.input = input;
@@ -48,6 +49,7 @@ final class CompletenessCheck {
 
   void addFrame(DecoderLog.Event event) {
     if (event instanceof DecoderLog.Picture picture) {
+      firstPictureUs = firstPictureUs == DecoderLog.NO_TIMESTAMP ? picture.timestampUs() : firstPictureUs;
       decodedVideo.addFrame(picture.timestampUs(), TrackCoverage.MAX_STEP_US);
     } else if (event instanceof DecoderLog.Sound sound) {
       decodedAudio.addFrame(sound.timestampUs(), TrackCoverage.MAX_STEP_US);
@@ -79,9 +81,13 @@ final class CompletenessCheck {
   private @Nullable String compareParts(List<RecordedPart> parts) throws IOException {
     TrackCoverage video = new TrackCoverage();
     TrackCoverage audio = new TrackCoverage();
+    long refreshUs = 0;
     for (RecordedPart part : parts) {
       PacketListing listing = PacketListing.listPackets(part.input());
       List<PacketTrack> pictures = addTracks(listing, listing.listVideoTracks(), video);
+      if (part.equals(parts.get(0)) && !pictures.isEmpty()) {
+        refreshUs = pictures.get(0).measureRefreshUs(firstPictureUs);
+      }
       List<PacketTrack> sounds =
           addTracks(
               listing, input.isMuted() ? List.of() : listing.listAudioTracks(part.input()), audio);
@@ -95,7 +101,7 @@ final class CompletenessCheck {
         return input.name() + defect;
       }
     }
-    long videoLossUs = video.measureLossUs(decodedVideo);
+    long videoLossUs = video.measureLossUs(decodedVideo) - refreshUs;
     if (videoLossUs > MAX_VIDEO_LOSS_US) {
       return describeLoss(videoLossUs, "video that cannot be decoded, or is in a further track");
     }

@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
 final class PacketListing {
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
+  /** The size of an MPEG-4 picture that is marked as not coded. */
+  private static final int MAX_PLACEHOLDER_BYTES = 8;
+
   /** What the demuxer can report. */
   enum Defect {
     SKIPPED_SEGMENT("\\[warning] Failed to open segment"),
@@ -120,7 +123,7 @@ final class PacketListing {
     arguments.addAll(selection);
     arguments.addAll(
         formatArguments(
-            "-of compact -show_entries packet=stream_index,pts_time,dts_time,duration_time,size,flags"
+            "-of compact -show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,size,flags"
                 + ":stream=index,codec_type:stream_disposition=attached_pic:format=format_name,duration"));
     CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
     try (FfmpegProcess process =
@@ -165,7 +168,7 @@ final class PacketListing {
                   parseTimeUs(fields, "dts_time"),
                   parseTimeUs(fields, "pts_time"),
                   Math.max(0, parseTimeUs(fields, "duration_time")),
-                  Long.parseLong(fields.getOrDefault("size", "0")),
+                  line.contains("codec_type=video") && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
                   flags.contains("K"),
                   flags.contains("D")));
     } else if (line.startsWith("stream|") && line.contains("attached_pic=0")) {

@@ -5,9 +5,6 @@ import java.util.List;
 
 /** A summary of one track's decodable packets, in bounded memory. */
 final class PacketTrack {
-  /** MPEG-4 marks a repeated picture with such a packet, which decodes to no frame. */
-  private static final int MAX_PLACEHOLDER_BYTES = 8;
-
   /** Longer than the timestamps' jitter, and than the delay of reordered pictures. */
   private static final long MIN_GAP_US = 150_000;
 
@@ -21,6 +18,7 @@ final class PacketTrack {
    *
    * @param index its position among the packets of all tracks
    * @param durationUs 0 if unknown
+   * @param placeholder whether it only repeats the previous picture, and so gives no frame
    * @param discarded whether the demuxer hides it, as an edit list can demand
    */
   record Packet(
@@ -28,7 +26,7 @@ final class PacketTrack {
       long decodeUs,
       long presentationUs,
       long durationUs,
-      long byteCount,
+      boolean placeholder,
       boolean key,
       boolean discarded) {}
 
@@ -37,7 +35,9 @@ final class PacketTrack {
   private final TrackCoverage coverage = new TrackCoverage();
   private final List<Interval> intervals = new ArrayList<>();
   private boolean started;
+  private boolean joinedLate;
   private long firstKeyUs;
+  private long secondKeyUs = Long.MAX_VALUE;
   private boolean leading = true;
   private long firstIndex;
   private long lastIndex;
@@ -51,7 +51,10 @@ final class PacketTrack {
     if (!started) {
       started = packet.key();
       firstKeyUs = packet.presentationUs();
+      joinedLate |= !started;
       firstIndex = packet.index();
+    } else if (packet.key() && secondKeyUs == Long.MAX_VALUE) {
+      secondKeyUs = packet.presentationUs();
     }
     long timestampUs =
         packet.decodeUs() == DecoderLog.NO_TIMESTAMP ? packet.presentationUs() : packet.decodeUs();
@@ -65,7 +68,7 @@ final class PacketTrack {
     leading &= packet.presentationUs() <= firstKeyUs;
     if (packet.discarded()) {
       overlapUs += timestampUs <= latestShownUs ? packet.durationUs() : 0;
-    } else if (packet.byteCount() > MAX_PLACEHOLDER_BYTES
+    } else if (!packet.placeholder()
         && !(leading && packet.presentationUs() < firstKeyUs)) {
       coverage.addFrame(
           timestampUs, timestampUs == DecoderLog.NO_TIMESTAMP ? packet.durationUs() : 0);
@@ -75,6 +78,17 @@ final class PacketTrack {
 
   TrackCoverage getCoverage() {
     return coverage;
+  }
+
+  /**
+   * Returns the time for which a recording that has joined a stream with intra refresh has no whole
+   * picture after its first key frame, if {@code firstPictureUs} can be the end of that.
+   */
+  long measureRefreshUs(long firstPictureUs) {
+    boolean timed = firstKeyUs != DecoderLog.NO_TIMESTAMP;
+    return joinedLate && timed && firstPictureUs > firstKeyUs && firstPictureUs <= secondKeyUs
+        ? firstPictureUs - firstKeyUs
+        : 0;
   }
 
   /** Returns the time from the first packet to the end of the last, across restarts. */
