@@ -58,6 +58,10 @@ final class AudioAligner {
   private int maxPendingCount = MAX_PENDING_COUNT;
   private long lookaheadUs = LOOKAHEAD_US;
   private long nextTimestampUs;
+
+  /** The number of the latest frame's blocks if its timestamp has jumped ahead, or else 0. */
+  private int jumpedBlockCount;
+
   private long latestArrivalUs;
   private long longestIntervalUs;
   private long frameUs;
@@ -111,9 +115,15 @@ final class AudioAligner {
   /** {@code video} is null before the first picture. */
   void addAudio(long timestampUs, byte[] samples, @Nullable VideoTimeline video) {
     long videoEndUs = video == null ? 0 : video.getEndUs();
+    boolean jumped = false;
     if (timestampUs != DecoderLog.NO_TIMESTAMP) {
+      if (timestampUs < nextTimestampUs - MAX_JITTER_US && jumpedBlockCount <= pending.size()) {
+        shiftLatestBlocks(jumpedBlockCount, timestampUs - nextTimestampUs);
+      }
+      jumped = !started || timestampUs > nextTimestampUs + MAX_JITTER_US;
       nextTimestampUs = timestampUs;
     }
+    jumpedBlockCount = jumped ? (samples.length + MAX_BLOCK_BYTES - 1) / MAX_BLOCK_BYTES : 0;
     for (int start = 0; start < samples.length; start += MAX_BLOCK_BYTES) {
       int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
       pending.add(new Block(nextTimestampUs, videoEndUs, Arrays.copyOfRange(samples, start, end)));
@@ -224,6 +234,20 @@ final class AudioAligner {
     discardedBytes = 0;
     detachedOffsetUs = null;
     writeSilence(video.getEndUs(), output);
+  }
+
+  /**
+   * Moves a frame that alone is ahead, and would hold back the later ones. ffmpeg scales the first
+   * timestamp after a change of the sample rate by the ratio of the rates.
+   */
+  private void shiftLatestBlocks(int count, long shiftUs) {
+    Deque<Block> shifted = new ArrayDeque<>();
+    while (shifted.size() < count) {
+      Block block = pending.removeLast();
+      shifted.addFirst(
+          new Block(block.timestampUs() + shiftUs, block.arrivalUs(), block.samples()));
+    }
+    pending.addAll(shifted);
   }
 
   private void discardBlocks(int count) {

@@ -55,22 +55,16 @@ public final class AudioChannels {
             .formatted(MAX_CHANNEL_NUMBER, text));
   }
 
-  /**
-   * Returns the selection for one track. ffmpeg also assigns a surround layout to the discrete
-   * channels of SMPTE 302M, and to those of a track that declares none.
-   */
-  AudioChannels adaptToTrack(String codec, boolean layoutDeclared, int channelCount) {
-    boolean discrete = !layoutDeclared || codec.equals("s302m");
-    return equals(AUTOMATIC) && discrete && SURROUND_CHANNEL_COUNTS.contains(channelCount)
-        ? FIRST_PAIR
-        : this;
+  /** Returns the selection for discrete channels to which ffmpeg has assigned a surround layout. */
+  AudioChannels adaptToDiscreteTrack() {
+    return equals(AUTOMATIC) ? FIRST_PAIR : this;
   }
 
-  /** Like {@link #adaptToTrack}. In a file, compressed 4.0 and 7.1 are surround sound too. */
-  AudioChannels adaptToFileTrack(String codec, String layout, int channelCount) {
+  /** Returns the selection for a file's track. There, compressed 4.0 and 7.1 are surround too. */
+  AudioChannels adaptToFileTrack(String codec, String layout) {
     return equals(AUTOMATIC) && layout.matches("4\\.0|7\\.1.*") && !codec.matches("pcm_.*|s302m")
         ? MIX
-        : adaptToTrack(codec, !layout.isEmpty(), channelCount);
+        : this;
   }
 
   String getFilters() {

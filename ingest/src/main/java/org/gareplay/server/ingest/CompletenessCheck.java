@@ -49,7 +49,8 @@ final class CompletenessCheck {
 
   void addFrame(DecoderLog.Event event) {
     if (event instanceof DecoderLog.Picture picture) {
-      firstPictureUs = firstPictureUs == DecoderLog.NO_TIMESTAMP ? picture.timestampUs() : firstPictureUs;
+      firstPictureUs =
+          firstPictureUs == DecoderLog.NO_TIMESTAMP ? picture.timestampUs() : firstPictureUs;
       decodedVideo.addFrame(picture.timestampUs(), TrackCoverage.MAX_STEP_US);
     } else if (event instanceof DecoderLog.Sound sound) {
       decodedAudio.addFrame(sound.timestampUs(), TrackCoverage.MAX_STEP_US);
@@ -140,6 +141,7 @@ final class CompletenessCheck {
   private static @Nullable String findSegmentDefect(
       PacketListing listing, List<PacketTrack> tracks, long spanUs, long minDurationUs) {
     if (listing.hasDefect(Defect.SKIPPED_SEGMENT)
+        || listing.hasDefect(Defect.INCOMPLETE_PACKET)
         || listing.hasDefect(Defect.TRUNCATION)
         || hasLostPackets(listing, tracks)
         || spanUs < minDurationUs) {

@@ -33,6 +33,9 @@ final class ContainerLayout {
 
   private static final int EBML_HEADER_ID = 0x1a45dfa3;
   private static final String FLV_SIGNATURE = "FLV\u0001";
+  private static final String START_CODE_PREFIX = "\0\0\u0001";
+  private static final int PROGRAM_END_ID = 0xb9;
+  private static final int PACK_ID = 0xba;
   private static final int FLV_TAG_HEADER_BYTES = 11;
 
   /** Audio, video and script data. */
@@ -66,8 +69,8 @@ final class ContainerLayout {
   }
 
   /**
-   * Finds nothing in a container other than MP4, MOV, Matroska, WebM, AVI, FLV and MPEG-TS, or
-   * beyond the limit for a file that is not {@code trusted}.
+   * Finds nothing in a container other than MP4, MOV, Matroska, WebM, AVI, FLV, MPEG-PS and
+   * MPEG-TS, or beyond the limit for a file that is not {@code trusted}.
    */
   static ContainerLayout readLayout(Path file, boolean trusted) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
@@ -104,6 +107,8 @@ final class ContainerLayout {
         skipChunks();
       } else if (header.startsWith(FLV_SIGNATURE)) {
         skipTags();
+      } else if (header.startsWith(START_CODE_PREFIX + (char) PACK_ID)) {
+        skipPacks();
       } else {
         truncated = endsInsidePacket(header, fileBytes);
       }
@@ -226,6 +231,22 @@ final class ContainerLayout {
         return;
       }
       offset += 4;
+    }
+  }
+
+  /** ISO/IEC 13818-1, 2.5.3. The pack header of MPEG-1 is shorter, and has no stuffing. */
+  private void skipPacks() throws IOException {
+    while (hasElement(4) && readText(3).equals(START_CODE_PREFIX)) {
+      long id = readInteger(1);
+      if (id == PACK_ID) {
+        boolean mpeg2 = readInteger(1) >> 6 == 1;
+        skipBytes(mpeg2 ? 8 : 7);
+        skipBytes(mpeg2 ? readInteger(1) & 7 : 0);
+      } else if (id > PACK_ID) {
+        skipBytes(readInteger(2));
+      } else if (id != PROGRAM_END_ID) {
+        return;
+      }
     }
   }
 

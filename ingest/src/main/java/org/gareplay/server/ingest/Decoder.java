@@ -460,6 +460,14 @@ final class Decoder implements AutoCloseable {
           current, partInput.withOptions(Input.LONG_PROBE_OPTIONS).withDecoderOptions(latmOptions));
       return;
     }
+    AudioChannels discrete = partInput.audioChannels().adaptToDiscreteTrack();
+    boolean restartable = decoder.isPiped() || !partInput.url().equals(Input.STANDARD_INPUT_URL);
+    if (restartable
+        && !discrete.equals(partInput.audioChannels())
+        && log.hasDiscreteAudio(partInput)) {
+      startProcess(current, partInput.withAudioChannels(discrete));
+      return;
+    }
     if (input.isHttp()
         && source.isPicture()
         && partInput.decoderOptions().contains(Input.LOOP_OPTION)) {

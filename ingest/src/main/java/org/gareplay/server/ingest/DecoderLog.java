@@ -2,7 +2,9 @@ package org.gareplay.server.ingest;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,6 +54,13 @@ final class DecoderLog {
           "\\[info] +Stream #0:\\d{1,4}(?:\\[(?<id>0x\\p{XDigit}{1,4})])?[^:]{0,40}?"
               + "(?:(?<untyped>: Unknown: none|, 0, 1/90000: Data: bin_data)|: Audio: )"
               + ".{0,80}? / 0x00(?<type>11|06)\\)");
+
+  /** SMPTE 302M declares no layout either. These are the defaults of 3, 5, 6 and 7 channels. */
+  private static final Pattern DISCRETE_TRACK =
+      Pattern.compile(
+          "(?:Guessed Channel Layout for Input Stream #0\\.(\\d{1,4}) :"
+              + "|\\[aist#0:(\\d{1,4}).{0,80} Guessed Channel Layout:"
+              + "|Stream #0:(\\d{1,4}).{0,80}: Audio: s302m.{0,80} Hz,) (?:2\\.1|5\\.[01]|6\\.1)");
 
   private static final String PROGRAM_CHANGE = "detected PMT change (";
 
@@ -134,6 +143,7 @@ final class DecoderLog {
   private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
   private boolean auxiliaryTrack;
+  private final Set<Integer> discreteIndexes = new HashSet<>();
   private final List<String> latmIds = new ArrayList<>();
 
   /** The number of audio tracks before the first LATM track without a codec. */
@@ -173,6 +183,20 @@ final class DecoderLog {
   boolean mayHideAudioTrack(int number, boolean listening) {
     return untypedLatmIndex < number
         || (untypedPrivateTrack && !listening && source.audioIndexes().size() < number);
+  }
+
+  /**
+   * Returns whether the open input's selected audio has a surround layout that it does not declare.
+   */
+  boolean hasDiscreteAudio(Input input) {
+    String stream = input.audioStream();
+    if (stream == null || !input.findsAudio(source)) {
+      return false;
+    }
+    return discreteIndexes.contains(
+        stream.startsWith("0:a:")
+            ? source.audioIndexes().get(Math.max(0, input.audioTrack() - 1))
+            : Integer.valueOf(stream.replaceAll("^0:|\\?$", "")));
   }
 
   /** Returns an empty audio source. As the second input, it ends the first one's description. */
@@ -246,6 +270,12 @@ final class DecoderLog {
     } else {
       source = source.withLine(line);
       parseProbedTrack(line);
+      Matcher discrete = DISCRETE_TRACK.matcher(line);
+      if (discrete.find()) {
+        discreteIndexes.add(
+            Integer.parseInt(
+                discrete.group(discrete.group(1) != null ? 1 : discrete.group(2) != null ? 2 : 3)));
+      }
       auxiliaryTrack = auxiliaryTrack || line.contains(": Subtitle: ") || line.contains(": Data: ");
     }
   }

@@ -135,6 +135,10 @@ record Input(
         .withDecoderOptions(List.of("-discard:a", "all", "-discard:a:" + (number - 1), "default"));
   }
 
+  Input withAudioChannels(AudioChannels channels) {
+    return withAudio(audioStream, channels, audioTrack);
+  }
+
   /** Selects silence, so that the sound is not missed. */
   Input withoutSound() {
     return withAudio(null, audioChannels, MUTED);

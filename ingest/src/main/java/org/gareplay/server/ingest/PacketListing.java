@@ -27,6 +27,8 @@ final class PacketListing {
   /** What the demuxer can report. */
   enum Defect {
     SKIPPED_SEGMENT("\\[warning] Failed to open segment"),
+    /** Also at the end of a whole capture of MPEG-TS, but not of a segment. */
+    INCOMPLETE_PACKET("\\[warning] PES packet size mismatch"),
     TRUNCATION("\\[error] (File ended prematurely|.*: partial file$)"),
     /** Only a gap tells whether video was lost with the bytes. */
     DAMAGE("\\[warning] (Packet corrupt|Failed to open fragment)|\\[error]|\\[info] Invalid track"),
@@ -168,7 +170,8 @@ final class PacketListing {
                   parseTimeUs(fields, "dts_time"),
                   parseTimeUs(fields, "pts_time"),
                   Math.max(0, parseTimeUs(fields, "duration_time")),
-                  line.contains("codec_type=video") && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
+                  line.contains("codec_type=video")
+                      && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
                   flags.contains("K"),
                   flags.contains("D")));
     } else if (line.startsWith("stream|") && line.contains("attached_pic=0")) {

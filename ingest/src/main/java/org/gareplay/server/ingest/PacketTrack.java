@@ -68,10 +68,9 @@ final class PacketTrack {
     leading &= packet.presentationUs() <= firstKeyUs;
     if (packet.discarded()) {
       overlapUs += timestampUs <= latestShownUs ? packet.durationUs() : 0;
-    } else if (!packet.placeholder()
-        && !(leading && packet.presentationUs() < firstKeyUs)) {
-      coverage.addFrame(
-          timestampUs, timestampUs == DecoderLog.NO_TIMESTAMP ? packet.durationUs() : 0);
+    } else if (!packet.placeholder() && !(leading && packet.presentationUs() < firstKeyUs)) {
+      // A parser of another codec makes many packets without timestamps from one.
+      coverage.addFrame(timestampUs, /* defaultStepUs= */ 0);
       latestShownUs = Math.max(latestShownUs, timestampUs);
     }
   }

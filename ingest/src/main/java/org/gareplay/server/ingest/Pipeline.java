@@ -199,7 +199,9 @@ final class Pipeline implements AutoCloseable {
   }
 
   private void startPart() throws IOException {
-    if (!decoder.isPartContinuous()) {
+    if (decoder.isPartContinuous()) {
+      synchroniser.continuePart();
+    } else {
       writePictures();
       synchroniser.endPart(decoder.getPreviousPartEndUs());
     }

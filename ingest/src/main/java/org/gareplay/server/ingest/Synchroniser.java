@@ -68,6 +68,9 @@ final class Synchroniser {
   /** Whether the previous picture belongs to a part with unrelated timestamps. */
   private boolean partEnded;
 
+  /** Whether the previous picture is of another decoder, so that a step back is no jitter. */
+  private boolean decoderChanged;
+
   private long maxStillUs;
   private BooleanSupplier recorded = () -> false;
   private BooleanSupplier certainlyRecorded = () -> false;
@@ -167,7 +170,12 @@ final class Synchroniser {
         (previousPicture == null || partEnded)
             && leadUs > (mayBeLive() ? MAX_GAP_US : MIN_AUDIO_LEAD_US)
             && isRecorded();
-    if (soundLeads || partEnded) {
+    boolean restarted =
+        decoderChanged
+            && timestampUs != DecoderLog.NO_TIMESTAMP
+            && timestampUs < timeline.getLatestTimestampUs();
+    decoderChanged = false;
+    if (soundLeads || partEnded || restarted) {
       timeline.startSpan(timestampUs - (soundLeads ? leadUs : 0));
     }
     partEnded = false;
@@ -210,6 +218,11 @@ final class Synchroniser {
     StillWriter still = startLastStill(output, previousPicture, declaredEndUs);
     audio.finishAudio(output.timeline(), still);
     still.finishStill();
+  }
+
+  /** Declares that the next picture starts a part whose timestamps may continue. */
+  void continuePart() {
+    decoderChanged = previousPicture != null;
   }
 
   /** Like {@link #finishOutput}, but the next picture continues the output. */

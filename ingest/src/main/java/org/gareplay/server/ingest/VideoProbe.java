@@ -95,9 +95,7 @@ record VideoProbe(
       JsonNode track = audioTracks.get(index);
       if (number == 0 ? ("0:" + track.path("index")).equals(audioStream) : index == number - 1) {
         return channels.adaptToFileTrack(
-            track.path("codec_name").asText(),
-            track.path("channel_layout").asText(),
-            track.path("channels").asInt());
+            track.path("codec_name").asText(), track.path("channel_layout").asText());
       }
     }
     return channels;

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +39,13 @@ class AudioChannelsTest {
         .startsWith(expectedSound);
   }
 
-  @Test
-  void downmixesASourceThatIsNotProbed() throws IOException {
-    byte[] file = Files.readAllBytes(createFile("5.1(side)", "matroska -c:a ac3"));
-    try (TestWebServer server = new TestWebServer(false, name -> file)) {
-      assertThat(describeSound(server.getUrl("match"), "auto")).isEqualTo("###");
+  @ParameterizedTest
+  @CsvSource({"matroska -c:a ac3,###", "mpegts -c:a s302m -strict -2,##."})
+  void downmixesOnlyTheDeclaredSurroundOfAUrl(String muxer, String expectedSound)
+      throws IOException {
+    byte[] file = Files.readAllBytes(createFile("5.1", muxer));
+    try (TestWebServer server = new TestWebServer(true, name -> file)) {
+      assertThat(describeSound(server.getUrl("match"), "auto")).isEqualTo(expectedSound);
     }
   }
 

@@ -23,13 +23,14 @@ class CompletenessTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"mp4 -movflags faststart", "matroska", "mpegts", "flv"})
+  @ValueSource(strings = {"mp4 -movflags faststart", "matroska", "mpegts", "flv", "vob -c:a mp2"})
   void failsAfterTheVideoOfATruncatedFile(String muxer) throws IOException {
     Path file = createFile(1, "-f " + muxer);
     byte[] bytes = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(bytes, bytes.length * 7 / 10 | 1));
 
-    try (Camera camera = FfmpegCamera.open(new CameraInput(file.toString(), null, false), TestVideos.SMALL_FORMAT)) {
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput(file.toString(), null, false), TestVideos.SMALL_FORMAT)) {
       assertThat(camera.readChunk()).isNotNull();
       assertThatThrownBy(() -> Recording.readSegments(camera.getFormat(), camera::readChunk, 9))
           .hasMessageEndingWith("is truncated");
@@ -38,7 +39,8 @@ class CompletenessTest {
 
   @ParameterizedTest
   @CsvSource({"matroska -cluster_time_limit 100,is damaged", "mp4,video that cannot be decoded"})
-  void failsIfTheMiddleOfAFileIsOverwritten(String muxer, String expectedMessage) throws IOException {
+  void failsIfTheMiddleOfAFileIsOverwritten(String muxer, String expectedMessage)
+      throws IOException {
     Path file = createFile(2, "-f " + muxer);
     byte[] bytes = Files.readAllBytes(file);
     Arrays.fill(bytes, bytes.length * 4 / 10, bytes.length * 6 / 10, (byte) 0);
@@ -48,12 +50,14 @@ class CompletenessTest {
 
   @ParameterizedTest
   @CsvSource({"v,video", "a,sound"})
-  void failsIfAFurtherTrackReplacesTheFirst(String type, String expectedContent) throws IOException {
+  void failsIfAFurtherTrackReplacesTheFirst(String type, String expectedContent)
+      throws IOException {
     Path first = createFile(1, "-f mp4");
     Path file =
         TestVideos.createVideo(
             directory.resolve("tracks"),
-            "-i %1$s -itsoffset 1 -i %1$s -map 0 -map 1:%2$s -c copy -f matroska".formatted(first, type));
+            "-i %1$s -itsoffset 1 -i %1$s -map 0 -map 1:%2$s -c copy -f matroska"
+                .formatted(first, type));
 
     assertThatThrownBy(() -> TestVideos.normaliseUpload(file))
         .isInstanceOf(InvalidVideoException.class)
@@ -67,11 +71,22 @@ class CompletenessTest {
     Files.writeString(file, text.replace("alac", "apac"), StandardCharsets.ISO_8859_1);
 
     assertThat(findLoss(file)).contains("sound that cannot be decoded");
-    assertThat(findLoss(new CameraInput(file.toString(), null, false, false, 0, AudioChannels.AUTOMATIC, CameraInput.DEFAULT_STALL_TIMEOUT))).isNull();
+    assertThat(
+            findLoss(
+                new CameraInput(
+                    file.toString(),
+                    null,
+                    false,
+                    false,
+                    0,
+                    AudioChannels.AUTOMATIC,
+                    CameraInput.DEFAULT_STALL_TIMEOUT)))
+        .isNull();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mp4", "mp4 -movflags frag_keyframe+empty_moov", "matroska", "avi", "flv"})
+  @ValueSource(
+      strings = {"mp4", "mp4 -movflags frag_keyframe+empty_moov", "matroska", "avi", "flv"})
   void publishesEachFileOfAConcatenation(String muxer) throws IOException {
     Path file = createFile(1, "-f " + muxer);
     Files.write(file, Files.readAllBytes(file), StandardOpenOption.APPEND);
@@ -98,7 +113,8 @@ class CompletenessTest {
   }
 
   private Path createFile(int seconds, String options) throws IOException {
-    return TestVideos.createVideo(directory.resolve("recording"), NumberedVideo.formatSource(seconds, 0) + options);
+    return TestVideos.createVideo(
+        directory.resolve("recording"), NumberedVideo.formatSource(seconds, 0) + options);
   }
 
   private static String findLoss(Path file) throws IOException {

@@ -37,11 +37,13 @@ class PlaylistRecordingTest {
     Path key = Files.writeString(directory.resolve("key.bin"), "0123456789abcdef");
     Path keyInfo = Files.writeString(directory.resolve("key-info"), "../key.bin\n" + key + "\n");
     Path first = createPart("a", HLS + (options.contains("fmp4") ? options : ""));
-    Path second = createPart("b", OTHER_TRACKS + HLS + options.replace("KEY_INFO", keyInfo.toString()));
+    Path second =
+        createPart("b", OTHER_TRACKS + HLS + options.replace("KEY_INFO", keyInfo.toString()));
     Path playlist =
         Files.writeString(
             directory.resolve("match.m3u8"),
-            "#EXTM3U\n#EXT-X-TARGETDURATION:1\n%s\n%s\n%s\n#EXT-X-ENDLIST\n".formatted(readSegments(first), separator, readSegments(second)));
+            "#EXTM3U\n#EXT-X-TARGETDURATION:1\n%s\n%s\n%s\n#EXT-X-ENDLIST\n"
+                .formatted(readSegments(first), separator, readSegments(second)));
 
     assertBothParts(playlist);
   }
@@ -50,7 +52,8 @@ class PlaylistRecordingTest {
   @ValueSource(strings = {"-use_timeline 1", "-use_timeline 0", "-single_file 1"})
   void followsThePeriodsOfDash(String options) throws IOException {
     String muxer = " -g 15 -f dash -seg_duration 0.5 " + options;
-    String periods = readPeriod(createPart("a", muxer)) + readPeriod(createPart("b", OTHER_TRACKS + muxer));
+    String periods =
+        readPeriod(createPart("a", muxer)) + readPeriod(createPart("b", OTHER_TRACKS + muxer));
 
     assertBothParts(Files.writeString(directory.resolve("match.mpd"), formatManifest(periods)));
   }
@@ -58,7 +61,9 @@ class PlaylistRecordingTest {
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "2,false", "1,true"})
   void failsIfAnHlsSegmentIsMissingOrEmpty(int index, boolean empty) throws IOException {
-    Path playlist = TestVideos.createVideo(directory.resolve("match.m3u8"), NumberedVideo.formatSource(2, 0) + HLS);
+    Path playlist =
+        TestVideos.createVideo(
+            directory.resolve("match.m3u8"), NumberedVideo.formatSource(2, 0) + HLS);
     Path segment = directory.resolve("match" + (index == 2 ? 3 : index) + ".ts");
     Files.delete(segment);
     if (empty) {
@@ -66,7 +71,8 @@ class PlaylistRecordingTest {
     }
 
     try (TestFileServer server = new TestFileServer(directory)) {
-      assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(playlist))).hasMessageContaining("lacks a segment");
+      assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(playlist)))
+          .hasMessageContaining("lacks a segment");
     }
   }
 
@@ -76,11 +82,17 @@ class PlaylistRecordingTest {
     Path playlist =
         TestVideos.createVideo(
             directory.resolve("match.m3u8"),
-            NumberedVideo.formatSource(8, 0) + "-hls_time 8 -hls_segment_type fmp4 -hls_playlist_type vod");
-    try (Pipeline pipeline = new Pipeline(new CameraInput(playlist.toString(), null, false).resolveInput(), TestVideos.SMALL_FORMAT)) {
-      Recording recording = Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 9);
+            NumberedVideo.formatSource(8, 0)
+                + "-hls_time 8 -hls_segment_type fmp4 -hls_playlist_type vod");
+    try (Pipeline pipeline =
+        new Pipeline(
+            new CameraInput(playlist.toString(), null, false).resolveInput(),
+            TestVideos.SMALL_FORMAT)) {
+      Recording recording =
+          Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 9);
 
-      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording))).isEqualTo("#.".repeat(8));
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
+          .isEqualTo("#.".repeat(8));
       assertThat(pipeline.findLoss()).isNull();
     }
   }
@@ -99,9 +111,18 @@ class PlaylistRecordingTest {
           </AdaptationSet>
         </Period>""";
 
-    assertThat(splitManifest(period).get(0).renditions().get(0).playlist().formatPlaylist().replace("http://user:secret@host/video/top/", "").lines())
+    assertThat(
+            splitManifest(period)
+                .get(0)
+                .renditions()
+                .get(0)
+                .playlist()
+                .formatPlaylist()
+                .replace("http://user:secret@host/video/top/", "")
+                .lines())
         .filteredOn(line -> line.matches("[^#].*|.*MAP.*"))
-        .containsExactly("#EXT-X-MAP:URI=\"hd.init\"", "5-009-0$", "5-010-10$", "5-011-30$", "5-012-50$");
+        .containsExactly(
+            "#EXT-X-MAP:URI=\"hd.init\"", "5-009-0$", "5-010-10$", "5-011-30$", "5-012-50$");
   }
 
   @ParameterizedTest
@@ -110,13 +131,18 @@ class PlaylistRecordingTest {
     String period =
         "<Period duration='PT1S'><AdaptationSet contentType='video'><Representation><BaseURL>%s</BaseURL></Representation></AdaptationSet></Period>";
 
-    assertThatThrownBy(() -> splitManifest(period.formatted(url))).isInstanceOf(IOException.class).hasMessageContaining("URL");
+    assertThatThrownBy(() -> splitManifest(period.formatted(url)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("URL");
   }
 
   private List<PlaylistPart> splitManifest(String periods) throws IOException {
     return DashSplitter.splitRecording(
         Input.ofFile("manifest", true, List.of(), directory),
-        new Manifest("http://user:secret@host/match/index.mpd?a=b", formatManifest(periods).getBytes(StandardCharsets.UTF_8), false));
+        new Manifest(
+            "http://user:secret@host/match/index.mpd?a=b",
+            formatManifest(periods).getBytes(StandardCharsets.UTF_8),
+            false));
   }
 
   /** Publishes {@code manifest} through a redirect. */
@@ -133,20 +159,26 @@ class PlaylistRecordingTest {
   }
 
   private Path createPart(String name, String options) throws IOException {
-    return TestVideos.createVideo(Files.createDirectory(directory.resolve(name)).resolve("part"), NumberedVideo.formatSource(1, 0) + options);
+    return TestVideos.createVideo(
+        Files.createDirectory(directory.resolve(name)).resolve("part"),
+        NumberedVideo.formatSource(1, 0) + options);
   }
 
   private String readSegments(Path playlist) throws IOException {
     String prefix = playlist.getParent().getFileName() + "/";
     return Files.readAllLines(playlist).stream()
         .filter(line -> line.matches("[^#].*|#EXTINF.*|#EXT-X-(MAP|BYTERANGE|KEY).*"))
-        .map(line -> line.startsWith("#") ? line.replace("URI=\"", "URI=\"" + prefix) : prefix + line)
+        .map(
+            line ->
+                line.startsWith("#") ? line.replace("URI=\"", "URI=\"" + prefix) : prefix + line)
         .collect(Collectors.joining("\n"));
   }
 
   private static String readPeriod(Path manifest) throws IOException {
     return "<Period duration='PT1S'><BaseURL>%s/</BaseURL>%s</Period>"
-        .formatted(manifest.getParent().getFileName(), Files.readString(manifest).split("</?Period[^>]*>", -1)[1]);
+        .formatted(
+            manifest.getParent().getFileName(),
+            Files.readString(manifest).split("</?Period[^>]*>", -1)[1]);
   }
 
   private static String formatManifest(String periods) {

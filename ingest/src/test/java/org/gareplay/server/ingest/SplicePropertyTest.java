@@ -72,9 +72,14 @@ class SplicePropertyTest {
     }
 
     Path output = TestVideos.saveRecording(directory, recording);
-    assertThat(NumberedVideo.readFrameIndexes(output).stream().distinct())
+    List<Integer> frames = NumberedVideo.readFrameIndexes(output).stream().distinct().toList();
+    assertThat(frames)
         .as(description)
-        .containsExactlyElementsOf(source.getFrames());
+        .isEqualTo(
+            source.getFrames().stream()
+                .filter(
+                    frame -> frames.contains(frame) || !source.getOptionalFrames().contains(frame))
+                .toList());
     List<Integer> windows = identifyTones(output);
     assertThat(source.getTones())
         .as("%s has the tones %s", description, windows)

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 final class SplicedSource {
   static final int FRAMES_PER_SLOT = 3;
 
+  /** A muxer would shift a piece that starts at 0 by its reordering delay, into the next one. */
+  private static final int FIRST_SLOT = 5;
+
   private static final String H264 = "libx264 -preset ultrafast";
   private static final String H264_REORDERED = "libx264 -preset veryfast -bf 2";
   private static final String HEVC =
@@ -64,6 +67,11 @@ final class SplicedSource {
       return muxer.startsWith("hls") || this == DASH;
     }
 
+    /** Returns whether pieces of one codec can share a decoder. */
+    boolean hasOneDecoder() {
+      return this == MPEG_TS || this == MPEG_PS || this == HLS_TS;
+    }
+
     boolean isUploadable() {
       return !isSegmented() && this != MPEG_PS && this != FLV;
     }
@@ -78,6 +86,10 @@ final class SplicedSource {
   private final List<Integer> tones = new ArrayList<>();
   private final List<Integer> edgeTones = new ArrayList<>();
   private final List<String> description = new ArrayList<>();
+  private final List<Integer> optionalFrames = new ArrayList<>();
+  private final List<Integer> optionalTones = new ArrayList<>();
+  private String previousCodec = "";
+  private String previousSize = "";
   private boolean wellFormed = true;
   private final Path file;
 
@@ -85,13 +97,13 @@ final class SplicedSource {
     this.random = random;
     this.container = container;
     this.directory = directory;
-    int endSlot = 0;
+    int endSlot = FIRST_SLOT;
     for (int count = random.nextInt(2, 4); count > 0; count--) {
       // The timestamps continue, pause or restart.
       int startSlot =
           container == Container.MATROSKA_TRACKS || container == Container.DASH
               ? 0
-              : choose(List.of(endSlot, endSlot, endSlot + 8, endSlot + 40, 0));
+              : choose(List.of(endSlot, endSlot, endSlot + 8, endSlot + 40, FIRST_SLOT));
       endSlot = startSlot + addPiece(container == Container.AVI ? 0 : startSlot);
     }
     file = joinPieces();
@@ -108,9 +120,14 @@ final class SplicedSource {
     return frames;
   }
 
-  /** Returns the slots that have sound. */
+  /** Returns the two frames that ffmpeg can lose before each change of size within a track. */
+  List<Integer> getOptionalFrames() {
+    return optionalFrames;
+  }
+
+  /** Returns the slots that have sound, except each that follows optional frames. */
   List<Integer> getTones() {
-    return tones;
+    return tones.stream().filter(slot -> !optionalTones.contains(slot)).toList();
   }
 
   /** Returns whether the slot is the first or the last of a piece. */
@@ -139,14 +156,24 @@ final class SplicedSource {
     boolean audible = random.nextInt(5) > 0;
     // The picture pauses in slots 2 to 4, and the sound goes on.
     boolean paused = container != Container.MPEG_PS && random.nextInt(4) == 0;
+    String codec = choose(container.videoCodecs);
+    String size = choose(List.of("160x90", "256x144"));
+    if (codec.split(" ", 2)[0].equals(previousCodec)
+        && !size.equals(previousSize)
+        && container.hasOneDecoder()) {
+      optionalFrames.addAll(frames.subList(frames.size() - 2, frames.size()));
+      optionalTones.add(firstSlot);
+    }
+    previousCodec = codec.split(" ", 2)[0];
+    previousSize = size;
     String options =
         "-c:v %s -c:a %s -ac %s -ar %s -s %s -output_ts_offset %sms %s -f %s"
             .formatted(
-                choose(container.videoCodecs),
+                codec,
                 choose(container.audioCodecs),
                 random.nextInt(1, 3),
                 container == Container.WEBM ? 48_000 : choose(List.of(44_100, 48_000)),
-                choose(List.of("160x90", "256x144")),
+                size,
                 100 * startSlot,
                 chooseTracks(audible),
                 container.muxer);

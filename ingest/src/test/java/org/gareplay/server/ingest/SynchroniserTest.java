@@ -240,6 +240,16 @@ class SynchroniserTest {
     }
   }
 
+  @Test
+  void oneFrameWhoseTimestampIsAheadDisplacesNoSound() throws IOException {
+    audioClock = timeUs -> timeUs + (timeUs / 21_334 == 400 ? 300_000 : 0);
+    audioDelayUs = -50_000;
+    playSource();
+    for (long timeMs = 100; timeMs < 29_800; timeMs += 5) {
+      assertSoundInSync(timeMs, 15);
+    }
+  }
+
   private void playSource() throws IOException {
     ByteArrayOutputStream audio = new ByteArrayOutputStream();
     Synchroniser synchroniser = new Synchroniser(/* live= */ true);

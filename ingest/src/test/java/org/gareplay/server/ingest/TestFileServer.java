@@ -65,6 +65,8 @@ final class TestFileServer implements AutoCloseable {
       exchange
           .getResponseHeaders()
           .add("Content-Range", "bytes " + start + "-" + (end - 1) + "/" + bytes.length);
+      // ffmpeg would wait for the rest of a range that exceeds the file.
+      exchange.getResponseHeaders().add("Connection", "close");
       exchange.sendResponseHeaders(206, end - start);
       exchange.getResponseBody().write(bytes, start, end - start);
     }
