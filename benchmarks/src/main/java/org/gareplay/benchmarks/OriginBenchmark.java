@@ -1,32 +1,18 @@
 package org.gareplay.benchmarks;
 
 import java.io.IOException;
-import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
-import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.publisher.PublisherClient;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Json;
-import org.gareplay.server.transport.KeyDirectory;
-import org.gareplay.server.transport.KeyGenerator;
-import org.gareplay.server.transport.Role;
-import org.gareplay.server.transport.VenueFile;
 
 /**
  * Times the origin's endpoints, commands and recovery on three real processes.
@@ -35,60 +21,30 @@ import org.gareplay.server.transport.VenueFile;
  * segment; a three-hour match has 54000.
  */
 public final class OriginBenchmark {
-  private static final String LAUNCHER =
-      Path.of("target/launcher/bin/gareplay").toAbsolutePath().toString();
-
   private interface Action {
     void run(int index) throws Exception;
   }
 
-  private final Path directory = Files.createTempDirectory("gareplay-benchmark");
-  private final KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final Process[] processes = new Process[3];
   private final Recording recording =
       BuiltInCamera.createRecording(
           BuiltInCamera.View.MAIN, new StreamFormat(200, 2000, List.of(4000)), 300);
-  private final VenueFile venue;
+  private final OriginProcesses origins;
 
-  private OriginBenchmark() throws IOException {
-    List<VenueFile.Node> nodes = new ArrayList<>();
-    for (int id = 0; id < 4; id++) {
-      try (ServerSocket messagePort = new ServerSocket(0);
-          ServerSocket httpPort = new ServerSocket(0)) {
-        nodes.add(
-            new VenueFile.Node("127.0.0.1", messagePort.getLocalPort(), httpPort.getLocalPort()));
-      }
-    }
-    venue =
-        new VenueFile(
-            1,
-            new VenueFile.Radio(20, 54, 15),
-            new VenueFile.Tower(1, 100, 25),
-            nodes.subList(0, 3),
-            nodes.subList(3, 4),
-            List.of(new VenueFile.Block(0, 0, 0)));
-    venue.writeFile(directory.resolve("venue.json"));
-    KeyGenerator.generateKeys(keys.path(), List.of());
+  private OriginBenchmark(OriginProcesses origins) {
+    this.origins = origins;
   }
 
   public static void main(String[] arguments) throws Exception {
-    OriginBenchmark benchmark = new OriginBenchmark();
-    try {
+    try (OriginProcesses origins = new OriginProcesses("127.0.0.1")) {
+      OriginBenchmark benchmark = new OriginBenchmark(origins);
       benchmark.measureAction(
-          "first start until healthy", 1, index -> benchmark.startReplicas(0, 1, 2));
+          "first start until healthy", 1, index -> origins.startReplicas(0, 1, 2));
       benchmark.fillMatch(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
       benchmark.measureEndpoints();
       benchmark.measureFanRequests();
       benchmark.measureCommands();
       benchmark.measureRecovery();
       benchmark.measureBackup();
-    } finally {
-      for (Process process : benchmark.processes) {
-        process.destroyForcibly().waitFor();
-      }
-      deleteDirectory(benchmark.directory);
     }
   }
 
@@ -134,7 +90,8 @@ public final class OriginBenchmark {
             "GET clips/c%d/preview",
             "POST clips/c%d/withdraw",
             "POST keys/rotate")) {
-      measureAction(route, 20, index -> sendRequest(index, route.formatted(index), new byte[0]));
+      measureAction(
+          route, 20, index -> origins.sendRequest(index, route.formatted(index), new byte[0]));
     }
     for (String route : List.of("PUT streams/live/title", "PUT clips/c30/title")) {
       measureAction(route, 20, index -> sendJson(index, route, "{'title':'Title " + index + "'}"));
@@ -147,7 +104,9 @@ public final class OriginBenchmark {
       byte[] file =
           new Recording(recording.format(), recording.segments().subList(0, 5 * seconds)).toMp4();
       measureAction(
-          "POST uploads, " + seconds + " s", 3, index -> sendRequest(index, "POST uploads", file));
+          "POST uploads, " + seconds + " s",
+          3,
+          index -> origins.sendRequest(index, "POST uploads", file));
     }
   }
 
@@ -157,18 +116,17 @@ public final class OriginBenchmark {
     measureAction(
         "POST clips, a fan's merged cut",
         3000,
-        index -> sendRequest(index, "POST clips", issueTicket(index), cut));
-    String fan = issueTicket(3000);
+        index -> origins.sendRequest(index, "POST clips", origins.issueTicket(index), cut));
+    String fan = origins.issueTicket(3000);
     String feed =
-        Json.MAPPER.readTree(sendRequest(0, "POST feeds", fan, new byte[0])).path("name").asText();
+        Json.MAPPER
+            .readTree(origins.sendRequest(0, "POST feeds", fan, new byte[0]))
+            .path("name")
+            .asText();
     measureAction(
         "POST feeds/NAME/resume",
         9,
-        index -> sendRequest(index, "POST feeds/" + feed + "/resume", fan, new byte[0]));
-  }
-
-  private String issueTicket(int phoneId) throws IOException {
-    return Ticket.issueTicket(keys.readTicketSecret(), phoneId, 0).toToken();
+        index -> origins.sendRequest(index, "POST feeds/" + feed + "/resume", fan, new byte[0]));
   }
 
   private void measureCommands() throws Exception {
@@ -192,8 +150,8 @@ public final class OriginBenchmark {
         "stop of all replicas",
         1,
         index -> {
-          Arrays.stream(processes).forEach(Process::destroy);
-          for (Process process : processes) {
+          Arrays.stream(origins.processes).forEach(Process::destroy);
+          for (Process process : origins.processes) {
             process.waitFor();
           }
         });
@@ -208,7 +166,7 @@ public final class OriginBenchmark {
   }
 
   private void runCommand(String command) throws IOException, InterruptedException {
-    if (startCommand(command).waitFor() != 0) {
+    if (origins.startCommand(command).waitFor() != 0) {
       throw new IOException(command + " failed");
     }
   }
@@ -220,10 +178,10 @@ public final class OriginBenchmark {
       for (int run = 0; run < 3; run++) {
         int leaderId =
             Json.MAPPER
-                .readTree(sendRequest(0, "GET status", new byte[0]))
+                .readTree(origins.sendRequest(0, "GET status", new byte[0]))
                 .at("/replica/leader_id")
                 .asInt();
-        processes[leaderId].destroyForcibly();
+        origins.processes[leaderId].destroyForcibly();
         measureAction(
             "leader killed until the next publication",
             1,
@@ -233,25 +191,28 @@ public final class OriginBenchmark {
             "restart of a second one until the next publication",
             1,
             index -> {
-              startReplicas((leaderId + 1) % 3);
+              origins.startReplicas((leaderId + 1) % 3);
               publishChunks(publisher, segment);
             });
-        measureAction("restart of one replica until healthy", 1, index -> startReplicas(leaderId));
+        measureAction(
+            "restart of one replica until healthy", 1, index -> origins.startReplicas(leaderId));
       }
     }
-    measureAction("restart of all replicas until healthy", 3, index -> startReplicas(0, 1, 2));
-    processes[0].destroyForcibly().waitFor();
-    deleteDirectory(directory.resolve("origin-0"));
-    measureAction("rebuild of an empty replica until healthy", 1, index -> startReplicas(0));
+    measureAction(
+        "restart of all replicas until healthy", 3, index -> origins.startReplicas(0, 1, 2));
+    origins.processes[0].destroyForcibly().waitFor();
+    Directories.deleteRecursively(origins.directory.resolve("origin-0"));
+    measureAction(
+        "rebuild of an empty replica until healthy", 1, index -> origins.startReplicas(0));
   }
 
   private PublisherClient startPublisher(String stream) throws IOException {
     return PublisherClient.start(
-        venue,
-        keys,
+        origins.venue,
+        origins.keys,
         stream,
         recording.format(),
-        directory.resolve("spool-" + stream),
+        origins.directory.resolve("spool-" + stream),
         manifest -> {});
   }
 
@@ -263,77 +224,10 @@ public final class OriginBenchmark {
     }
   }
 
-  private void startReplicas(int... ids) throws Exception {
-    for (int id : ids) {
-      if (processes[id] != null) {
-        processes[id].destroyForcibly().waitFor();
-      }
-      processes[id] = startCommand("origin --id " + id + " --data origin-" + id);
-    }
-    for (int id : ids) {
-      while (true) {
-        try {
-          sendRequest(id, "GET /healthz", new byte[0]);
-          break;
-        } catch (IOException e) {
-          if (processes[id].waitFor(20, TimeUnit.MILLISECONDS)) {
-            throw e;
-          }
-        }
-      }
-    }
-  }
-
-  private Process startCommand(String command) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(LAUNCHER).directory(directory.toFile());
-    builder.command().addAll(List.of(command.split(" ")));
-    builder.environment().putIfAbsent("GAREPLAY_LOG_LEVEL", "error");
-    return builder
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
-  }
-
   /** Sends {@code json}, in which apostrophes stand for quotation marks. */
   private void sendJson(int index, String route, String json)
       throws IOException, InterruptedException {
-    sendRequest(index, route, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-  }
-
-  private byte[] sendRequest(int index, String route, byte[] body)
-      throws IOException, InterruptedException {
-    return sendRequest(index, route, keys.readToken(Role.ADMIN), body);
-  }
-
-  private byte[] sendRequest(int index, String route, String token, byte[] body)
-      throws IOException, InterruptedException {
-    String[] parts = route.split(" ", -1);
-    URI uri =
-        venue
-            .origins()
-            .get(index % 3)
-            .getHttpAddress()
-            .toHttpUri()
-            .resolve("/api/v1/")
-            .resolve(parts[1]);
-    HttpRequest request =
-        HttpRequest.newBuilder(uri)
-            .header("Authorization", "Bearer " + token)
-            .method(parts[0], HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
-    HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-    if (response.statusCode() >= 300) {
-      throw new IOException(route + ": " + new String(response.body(), StandardCharsets.UTF_8));
-    }
-    return response.body();
-  }
-
-  private static void deleteDirectory(Path root) throws IOException {
-    try (var paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    origins.sendRequest(index, route, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
   }
 
   private void measureAction(String name, int count, Action action) throws Exception {

@@ -135,7 +135,8 @@ class ArchitectureTest {
         .definedBy(listServerPackages("edge"))
         .layer("origin")
         .definedBy(
-            listServerPackages("api", "backup", "fancamera", "origin", "originserver", "runtime"))
+            listServerPackages(
+                "api", "backup", "fancamera", "origin", "originserver", "runtime", "upload"))
         .layer("dashboard")
         .definedBy(listServerPackages("dashboard"))
         .whereLayer("server-common")

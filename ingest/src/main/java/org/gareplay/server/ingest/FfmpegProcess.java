@@ -228,6 +228,7 @@ final class FfmpegProcess implements AutoCloseable {
               ? new ProcessBuilder(command)
               : Sandbox.confineCommand(confined, command.subList(1, command.size()));
       builder.environment().put(NO_COLOUR_VARIABLE, "1");
+      builder.command(ProcessPriority.wrapCommand(builder.command()));
       return builder.start();
     } catch (IOException e) {
       FfmpegMissingException missing = new FfmpegMissingException("cannot run " + command.get(0));

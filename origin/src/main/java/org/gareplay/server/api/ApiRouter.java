@@ -201,6 +201,12 @@ public final class ApiRouter {
     addRoute(route, fanTransfers, this::awaitCurrent, handler);
   }
 
+  /** Adds a fan route whose handler reads a large body without a thread, and limits those reads. */
+  public void addAsyncTransferRoute(String route, Handler handler) {
+    allowStreamedBody(route);
+    addFanRoute(route, handler);
+  }
+
   private void allowStreamedBody(String route) {
     String path = PREFIX + route.substring(route.indexOf(' ') + 1);
     http.allowStreamedBody("^" + path.replace("{name}", "[^/]+") + "$");
@@ -270,7 +276,7 @@ public final class ApiRouter {
   }
 
   /** Repeats the barrier and the authentication, for a request that has run for a long time. */
-  static void recheckCaller(Context context) {
+  public static void recheckCaller(Context context) {
     ApiRouter router = getRouter(context);
     router.replica.awaitCurrent();
     context.attribute(CALLER_ATTRIBUTE, router.authoriseCaller(context));

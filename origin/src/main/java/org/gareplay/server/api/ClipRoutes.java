@@ -2,6 +2,7 @@ package org.gareplay.server.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Cuts, lists, edits, approves and withdraws clips. */
 public final class ClipRoutes {
   private static final int FAN_CUT_SECONDS = Command.CutForFan.DURATION_MS / 1000;
+  private static final long TRANSCODING_POLL_MS = 50;
+
+  /** Below the timeouts of the command line and the dashboard. */
+  private static final Duration TRANSCODING_TIMEOUT = Duration.ofSeconds(20);
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /**
@@ -52,6 +58,7 @@ public final class ClipRoutes {
       int outMs,
       boolean approved,
       boolean hidden,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transcoding,
       @Nullable String endReason,
       @Nullable MomentView moment) {}
 
@@ -87,7 +94,7 @@ public final class ClipRoutes {
     router.addFanRoute("GET clips", this::listClips);
     router.addFanRoute("POST clips", this::cutClip);
     router.addFanRoute("GET clips/{name}", this::sendVisibleClip);
-    addEditRoute(router, "approve", name -> new Command.ModerateClip(name, true));
+    router.addOperatorRoute("POST clips/{name}/approve", this::approveClip);
     addEditRoute(router, "withdraw", name -> new Command.ModerateClip(name, false));
     addEditRoute(router, "pin", name -> new Command.SetClipPinned(name, true));
     addEditRoute(router, "unpin", name -> new Command.SetClipPinned(name, false));
@@ -104,6 +111,19 @@ public final class ClipRoutes {
     router.addOperatorRoute(
         "POST clips/{name}/" + action,
         context -> executeCommand(context, factory.apply(context.pathParam("name"))));
+  }
+
+  /** A fan's upload is published only once it is transcoded, which goes on after a 202. */
+  private void approveClip(Context context) throws InterruptedException {
+    String name = replica.executeCommand(new Command.ModerateClip(context.pathParam("name"), true));
+    long deadlineNs = System.nanoTime() + TRANSCODING_TIMEOUT.toNanos();
+    while (replica.queryMatch(match -> match.getUploads().isTranscoding(name))) {
+      if (System.nanoTime() > deadlineNs || ApiRouter.awaitShutdown(context, TRANSCODING_POLL_MS)) {
+        context.status(HttpStatus.ACCEPTED);
+        break;
+      }
+    }
+    sendClip(replica, context, name);
   }
 
   private void executeCommand(Context context, Command command) {
@@ -293,6 +313,7 @@ public final class ClipRoutes {
         content.outMs(),
         match.getCatalogue().wasApproved(clip.name()),
         isHidden(match, clip),
+        match.getUploads().isTranscoding(clip.name()),
         clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null,
         describeMoment(match, clip));
   }

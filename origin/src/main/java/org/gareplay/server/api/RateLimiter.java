@@ -41,10 +41,4 @@ public final class RateLimiter {
     }
     fullAtMsByPhoneId.put(phoneId, fullAtMs);
   }
-
-  /** Returns the token that the caller acquired for this request. */
-  synchronized void refundToken(Context context) {
-    fullAtMsByPhoneId.computeIfPresent(
-        ApiRouter.getPhoneId(context), (id, fullAtMs) -> fullAtMs - refillInterval.toMillis());
-  }
 }

@@ -35,7 +35,7 @@ public final class Requests {
     }
   }
 
-  static <T> T readJson(Context context, Class<T> type) throws IOException {
+  public static <T> T readJson(Context context, Class<T> type) throws IOException {
     return readJson(context, type, HttpService.MAX_BODY_BYTES);
   }
 

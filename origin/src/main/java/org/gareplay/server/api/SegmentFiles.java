@@ -23,7 +23,7 @@ public final class SegmentFiles extends AbstractList<CaptureChunk> {
   private int segmentCount;
 
   /** The caller deletes {@code directory}. */
-  SegmentFiles(Path directory) {
+  public SegmentFiles(Path directory) {
     this.directory = directory;
   }
 

@@ -112,8 +112,7 @@ final class FeedHost implements AutoCloseable {
   private void markPossibleLoss(String name) {
     if (replica.queryMatch(match -> match.getRecordings().hasUnmarkedPossibleLoss(name))) {
       replica.executeCommand(
-          new Command.ChangeRecording(
-              new RecordingChange.MarkPossibleLoss(name), Command.ChangeRecording.ANY_HOST));
+          new Command.ChangeRecording(new RecordingChange.MarkPossibleLoss(name)));
     }
   }
 

@@ -91,9 +91,7 @@ public final class LegacyRecordings {
                     .listClips(
                         clip -> match.getRecordings().awaitsImport(clip.name(), replicaId)))) {
       replica.executeCommand(
-          new Command.ChangeRecording(
-              new RecordingChange.MarkImported(feed.name(), replicaId),
-              Command.ChangeRecording.ANY_HOST));
+          new Command.ChangeRecording(new RecordingChange.MarkImported(feed.name(), replicaId)));
     }
     Directories.deleteRecursively(dataDirectory.resolve(DIRECTORY_NAME));
     Files.deleteIfExists(dataDirectory.resolve(INCOMPLETE_MARKER));

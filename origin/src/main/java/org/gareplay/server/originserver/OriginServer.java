@@ -1,6 +1,7 @@
 package org.gareplay.server.originserver;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -18,7 +19,6 @@ import org.gareplay.server.api.OperatorRoutes;
 import org.gareplay.server.api.SegmentReader;
 import org.gareplay.server.api.StreamRoutes;
 import org.gareplay.server.api.TicketRoutes;
-import org.gareplay.server.api.UploadRoutes;
 import org.gareplay.server.fancamera.FeedRoutes;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.runtime.OriginOptions;
@@ -26,6 +26,7 @@ import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.VenueFile;
+import org.gareplay.server.upload.UploadRoutes;
 
 /** An origin process: one replica and its HTTP API. */
 public final class OriginServer implements AutoCloseable {
@@ -35,6 +36,7 @@ public final class OriginServer implements AutoCloseable {
   private final HttpService http;
   private final ApiRouter router;
   private final FeedRoutes feeds;
+  private final UploadRoutes uploads;
 
   private OriginServer(OriginOptions options, OriginReplica replica) throws IOException {
     this.replica = replica;
@@ -58,7 +60,8 @@ public final class OriginServer implements AutoCloseable {
     new MomentRoutes(replica).addRoutes(router);
     new OperatorRoutes(replica).addRoutes(router);
     new PreviewRoutes(replica, feeds, downloads, temporaryDirectory).addRoutes(router);
-    new UploadRoutes(replica, temporaryDirectory).addRoutes(router);
+    uploads = new UploadRoutes(replica);
+    uploads.addRoutes(router);
     new TicketRoutes(replica).addRoutes(router);
     addServerRoutes();
     new OriginMetrics(http.getRegistry(), replica).registerMeters();
@@ -77,7 +80,7 @@ public final class OriginServer implements AutoCloseable {
     }
   }
 
-  private void addServerRoutes() {
+  private void addServerRoutes() throws IOException {
     router.addMonitorRoute("status", context -> context.json(replica.getStatus()));
     router.addOperatorRoute(
         "POST keys/rotate",
@@ -93,15 +96,10 @@ public final class OriginServer implements AutoCloseable {
                   "public_key",
                   HexFormat.of().formatHex(SignedRecord.derivePublicKey(privateKey))));
         });
-    http.getRoutes()
-        .get(
-            "/openapi.yaml",
-            context ->
-                context
-                    .contentType("application/yaml")
-                    .result(
-                        Objects.requireNonNull(
-                            OriginServer.class.getResourceAsStream("openapi.yaml"))));
+    try (InputStream input = OriginServer.class.getResourceAsStream("openapi.yaml")) {
+      http.addPublicFile(
+          "/openapi.yaml", "application/yaml", Objects.requireNonNull(input).readAllBytes());
+    }
   }
 
   public OriginReplica getReplica() {
@@ -124,6 +122,7 @@ public final class OriginServer implements AutoCloseable {
   @Override
   public synchronized void close() {
     router.drainRequests(SHUTDOWN_TIMEOUT);
+    uploads.close();
     feeds.close();
     http.close();
     replica.close();

@@ -259,9 +259,10 @@ paths:
     post:
       x-role: moderator
       operationId: approveClip
-      summary: Publish a pending upload or live feed.
+      summary: Publish a pending upload or live feed. A fan's upload is transcoded first; after 20 s of that, the answer is 202.
       responses:
         "200": {$ref: "#/components/responses/Clip"}
+        "202": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/clips/{name}/withdraw:
     parameters: [$ref: "#/components/parameters/Name"]
@@ -322,6 +323,56 @@ paths:
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "201": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/uploads/start:
+    post:
+      operationId: startUpload
+      summary: Start a fan's upload in pieces, which replaces the ticket's incomplete one. With a known key, read where it continues.
+      security: [ticketToken: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key, size_bytes]
+              properties:
+                key: {type: string, pattern: "^[!-~]{1,80}$", description: Chosen by the sender for one file.}
+                size_bytes: {type: integer, minimum: 1, maximum: 268435456}
+                title: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Upload"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/uploads/{name}/data:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: appendUploadData
+      summary: Store a piece on a majority. Stored bytes are never replaced, and a gap gets 409. The last piece starts the check.
+      security: [ticketToken: []]
+      parameters: [{name: offset, in: query, required: true, schema: {type: integer, minimum: 0}}]
+      requestBody:
+        required: true
+        description: At most 1 MiB, and at least 256 KiB unless it is the last. It needs Content-Length.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Upload"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/uploads/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getUpload
+      summary: Read the state of the ticket's own upload.
+      security: [ticketToken: []]
+      responses:
+        "200": {$ref: "#/components/responses/Upload"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      x-role: admin
+      operationId: deleteUpload
+      summary: Delete an upload's video at any stage, and withdraw its clip. For a ticket, the uploads of others get 404.
+      security: [adminToken: [], ticketToken: []]
+      responses:
+        "200": {$ref: "#/components/responses/Upload"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds:
     post:
@@ -567,6 +618,19 @@ components:
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
+    Upload:
+      description: The upload. Once accepted, it is the clip of the same name.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, state]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [receiving, checking, refused, accepted, deleted]}
+              size_bytes: {type: integer}
+              stored_bytes: {type: integer, description: The offset of the next piece.}
+              error: {type: string, description: Why it is refused.}
     Clip:
       description: The clip.
       content: {application/json: {schema: {$ref: "#/components/schemas/Clip"}}}
@@ -668,6 +732,7 @@ components:
         rank: {type: string, enum: [pinned, official, fan]}
         approved: {type: boolean, description: It was published at some time.}
         hidden: {type: boolean, description: Fans cannot see it while its stream is stopped.}
+        transcoding: {type: boolean, description: Present while an approved upload is still pending.}
         end_reason: {type: string, description: Why a feed has ended.}
         in_ms: {type: integer, description: The in point within the preview.}
         out_ms: {type: integer}

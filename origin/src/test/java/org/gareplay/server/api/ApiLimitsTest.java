@@ -6,6 +6,7 @@ import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -68,11 +69,25 @@ class ApiLimitsTest {
         .isEqualTo("published");
   }
 
-  /** A larger response would let a client without a token hold a thread. */
+  /** These clients outnumber the server's threads, and request more than their sockets buffer. */
   @Test
-  void shouldKeepTheApiDescriptionSmallEnoughToDefer() throws Exception {
-    assertThat(origins.sendRequest(0, "none", "GET /openapi.yaml").body().length)
-        .isBetween(1000, 32 << 10);
+  void shouldHoldNoThreadForClientsThatDoNotReadTheApiDescription() throws Exception {
+    byte[] requests =
+        "GET /openapi.yaml HTTP/1.1\r\nHost: a\r\n\r\n"
+            .repeat(150)
+            .getBytes(StandardCharsets.UTF_8);
+    for (int index = 0; index < 260; index++) {
+      Socket socket = new Socket();
+      sockets.add(socket);
+      socket.setReceiveBufferSize(4096);
+      socket.setSoTimeout(20_000);
+      socket.connect(
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort()));
+      socket.getOutputStream().write(requests);
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+    }
+    assertThat(origins.sendRequest(0, "none", "GET /openapi.yaml").body()).hasSizeGreaterThan(1000);
   }
 
   @Test

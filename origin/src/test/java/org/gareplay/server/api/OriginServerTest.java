@@ -150,11 +150,11 @@ class OriginServerTest {
   }
 
   @Test
-  void shouldLimitTheRateOfEachTicketAndCountRefusedFilesSeparately() throws Exception {
+  void shouldLimitTheRateOfEachTicketWithoutCountingRefusedFiles() throws Exception {
     byte[] video = new Recording(RECORDING.format(), RECORDING.segments().subList(0, 1)).toMp4();
-    assertThat(sendUploads(20, new byte[100], 3)).containsExactly(422, 422, 422);
+    assertThat(sendUploads(20, new byte[100], 9)).containsOnly(422);
     assertThat(sendUploads(20, video, 4)).containsExactly(201, 201, 201, 429);
-    assertThat(sendUploads(21, new byte[100], 9)).endsWith(422, 429).containsOnlyOnce(429);
+    assertThat(sendUploads(21, new byte[0], 31)).endsWith(422, 429).containsOnlyOnce(429);
   }
 
   private static List<Integer> sendUploads(int phoneId, byte[] file, int count) throws Exception {

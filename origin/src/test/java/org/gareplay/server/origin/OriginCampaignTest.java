@@ -70,6 +70,7 @@ class OriginCampaignTest {
       cluster.nodes.forEach(node -> node.clockDriftPpm = cluster.random.nextInt(-50, 51));
       List<String> clipNames = new ArrayList<>();
       OperatorWorkload operators = new OperatorWorkload(cluster, seed);
+      UploadWorkload uploads = new UploadWorkload(cluster, seed);
       Set<Integer> rebuildingIds = new HashSet<>();
       SimulatedDisk[] backups = new SimulatedDisk[3];
       DiskFaults diskFaults = new DiskFaults(cluster, rebuildingIds);
@@ -93,6 +94,7 @@ class OriginCampaignTest {
         }
         cutClip(cluster, clipNames);
         operators.submitCommand();
+        uploads.submitCommand();
       }
       Arrays.stream(backups).filter(Objects::nonNull).forEach(SimulatedDisk::close);
       cluster.lossShare = 0;
@@ -111,6 +113,7 @@ class OriginCampaignTest {
       assertThat(clipNames)
           .isSubsetOf(cluster.edge.clipEntries.values().stream().map(ClipEntry::name).toList());
       operators.assertNothingIsLost();
+      uploads.assertNothingIsLost();
       return cluster.trafficDigest.digest();
     }
   }

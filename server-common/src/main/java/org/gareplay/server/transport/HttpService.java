@@ -16,6 +16,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -35,6 +36,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.EagerContentHandler;
 import org.eclipse.jetty.server.handler.GracefulHandler;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -242,6 +244,25 @@ public final class HttpService implements AutoCloseable {
       context.res().resetBuffer();
       context.status(status).json(Map.of("error", message));
     }
+  }
+
+  /** Serves {@code content} without a token. A client that reads nothing holds no thread. */
+  public void addPublicFile(String path, String contentType, byte[] content) {
+    getRoutes()
+        .get(
+            path,
+            context ->
+                context
+                    .contentType(contentType)
+                    .future(
+                        () -> {
+                          Callback.Completable sent = new Callback.Completable();
+                          ServletContextRequest.getServletContextRequest(context.req())
+                              .getHttpOutput()
+                              .sendContent(ByteBuffer.wrap(content), sent);
+                          // A failed write has closed the connection.
+                          return sent.exceptionally(failure -> null);
+                        }));
   }
 
   public RoutesConfig getRoutes() {

@@ -51,6 +51,7 @@ function describeClip(clip) {
   if (clip.moment) details.push(formatAngleCount(clip.moment));
   if (clip.duration_ms > 0) details.push(formatLength(clip.duration_ms));
   if ('phone_id' in clip) details.push(`phone ${clip.phone_id}`);
+  if (clip.transcoding) details.push('approved, being transcoded');
   if (clip.hidden) details.push('hidden while its camera is stopped');
   return createDescription(clip.title || clip.name, details.join(' · '));
 }

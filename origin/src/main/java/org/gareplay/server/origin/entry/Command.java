@@ -59,6 +59,7 @@ public sealed interface Command {
       case 16 -> new MoveFeed(in.readString(), in.readInt8());
       case 17 -> new EndFeed(in.readString(), Clip.Feed.readFrom(in));
       case 25 -> new ChangeRecording(RecordingChange.readFrom(in), in.readInt8(), in.readBlob());
+      case 26 -> new DeleteUpload(in.readString(), in.readInt32());
       case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
@@ -300,6 +301,10 @@ public sealed interface Command {
       this(change, hostId, new byte[0]);
     }
 
+    public ChangeRecording(RecordingChange change) {
+      this(change, ANY_HOST);
+    }
+
     @Override
     public boolean hasBlob() {
       return bytes.length > 0;
@@ -321,6 +326,18 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(41).writeString(name);
+    }
+  }
+
+  /** Deletes all video of an upload, at the request of its sender or of {@link Clip#OPERATOR}. */
+  record DeleteUpload(String name, int phoneId) implements ClipCommand {
+    public DeleteUpload {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(26).writeString(name).writeInt32(phoneId);
     }
   }
 

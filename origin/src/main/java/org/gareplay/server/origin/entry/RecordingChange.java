@@ -1,12 +1,17 @@
 package org.gareplay.server.origin.entry;
 
-import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the bytes that a fan has sent for a clip, and that are not transcoded yet. */
-public sealed interface RecordingChange {
+public sealed interface RecordingChange
+    permits RecordingChange.AddPiece,
+        RecordingChange.Finish,
+        RecordingChange.MarkPossibleLoss,
+        RecordingChange.AwaitImport,
+        RecordingChange.MarkImported,
+        UploadChange {
   String clipName();
 
   /** Writes the type code and the fields. */
@@ -27,7 +32,7 @@ public sealed interface RecordingChange {
       case 3 -> new MarkPossibleLoss(clipName);
       case 4 -> new AwaitImport(clipName);
       case 5 -> new MarkImported(clipName, in.readUint8());
-      default -> throw new UnknownTypeException("recording change", typeCode);
+      default -> UploadChange.readFields(typeCode, clipName, in);
     };
   }
 
@@ -58,6 +63,9 @@ public sealed interface RecordingChange {
       implements RecordingChange {
     /** Live video may wait for one piece on a disk or a link: 8 ms at 1 Gbit/s. */
     public static final int MAX_BYTES = 1 << 20;
+
+    /** Bounds an upload's log entries, and takes 4 s on a phone's uplink of 0.5 Mbit/s. */
+    public static final int MIN_UPLOAD_BYTES = 256 << 10;
 
     @Override
     public void writeTo(WireWriter writer) {

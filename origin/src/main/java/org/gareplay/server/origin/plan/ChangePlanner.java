@@ -11,8 +11,10 @@ import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.entry.MomentCut;
+import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.state.Catalogue;
+import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.origin.state.MatchState;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class ChangePlanner {
   private final CutPlanner cuts;
   private final MomentPlanner moments;
   private final AccountPlanner accounts;
+  private final UploadPlanner uploads;
 
   public ChangePlanner(MatchState state, MatchTimeService time, StreamPlanner streams) {
     this.state = state;
@@ -32,6 +35,7 @@ public final class ChangePlanner {
     this.streams = streams;
     catalogue = state.getCatalogue();
     cuts = new CutPlanner(state, time);
+    uploads = new UploadPlanner(state);
     moments = new MomentPlanner(state, time);
     accounts = new AccountPlanner(state.getAccess().getAccounts(), time);
   }
@@ -47,7 +51,14 @@ public final class ChangePlanner {
    * @throws CommandException if the command is refused
    */
   public Change planChange(long requestId, Command command) {
-    if (command instanceof Command.ClipCommand clipCommand) {
+    if (command instanceof Command.DeleteUpload delete) {
+      return deleteUpload(requestId, delete);
+    } else if (command instanceof Command.ModerateClip moderate
+        && moderate.approved()
+        && uploads.isUntranscoded(moderate.name())) {
+      return new Change(requestId, null, getOpenClip(moderate.name()))
+          .withRecording(uploads.planApproval(moderate.name()));
+    } else if (command instanceof Command.ClipCommand clipCommand) {
       Clip clip = planClip(clipCommand);
       boolean needsStream =
           command instanceof Command.ModerateClip
@@ -69,6 +80,15 @@ public final class ChangePlanner {
       return planRotation(requestId, rotate.privateKey(), time.getNowMs());
     }
     return streams.planChange(requestId, command);
+  }
+
+  private Change deleteUpload(long requestId, Command.DeleteUpload command) {
+    UploadChange deletion = uploads.planDeletion(command.name(), command.phoneId());
+    Clip clip = catalogue.findClip(command.name());
+    return (clip == null
+            ? new Change(requestId, null, null)
+            : storeClip(requestId, clip.withState(Clip.State.WITHDRAWN)))
+        .withRecording(deletion);
   }
 
   private Change planRotation(long requestId, byte[] privateKey, long signedAtMs) {
@@ -102,12 +122,16 @@ public final class ChangePlanner {
   }
 
   private Clip checkNewClip(Clip clip) {
-    catalogue.checkNameIsFree(clip.name());
+    FanUpload upload = state.getUploads().findUpload(clip.name());
+    if (upload == null) {
+      catalogue.checkNameIsFree(clip.name());
+    }
+    Clip planned = upload == null ? clip : uploads.planResult(upload, clip);
     if (!clip.listSegments().stream().allMatch(state::isSaved)) {
       throw new CommandException(
           Status.INVALID, "clip \"" + clip.name() + "\" has unsaved segments");
     }
-    return clip;
+    return planned;
   }
 
   private Clip getOpenClip(String name) {

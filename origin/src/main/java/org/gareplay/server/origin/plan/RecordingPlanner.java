@@ -6,6 +6,7 @@ import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.RecordingChange.Checkpoint;
+import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.Recordings;
 import org.gareplay.server.origin.state.StoredRecording;
@@ -15,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class RecordingPlanner {
   private final MatchState state;
   private final Recordings recordings;
+  private final UploadPlanner uploads;
 
   public RecordingPlanner(MatchState state) {
     this.state = state;
     recordings = state.getRecordings();
+    uploads = new UploadPlanner(state);
   }
 
   /**
@@ -29,6 +32,9 @@ public final class RecordingPlanner {
    */
   public @Nullable RecordingChange planChange(Command.ChangeRecording command) {
     RecordingChange change = command.change();
+    if (change instanceof UploadChange step) {
+      return uploads.planChange(step);
+    }
     String name = change.clipName();
     boolean fromHost = command.hostId() != Command.ChangeRecording.ANY_HOST;
     if (fromHost && state.getCatalogue().getClip(name).feed().hostId() != command.hostId()) {
@@ -40,7 +46,11 @@ public final class RecordingPlanner {
         throw new CommandException(
             Status.CONFLICT, "recording " + piece.recordingId() + " takes no more pieces");
       }
-      return planPiece(piece);
+      AddPiece planned = planPiece(piece);
+      if (planned != null) {
+        uploads.checkPiece(planned);
+      }
+      return planned;
     }
     if (change instanceof RecordingChange.Finish finish) {
       return recordings.isFinished(name, finish.recordingId()) ? null : change;

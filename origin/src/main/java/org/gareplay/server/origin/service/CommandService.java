@@ -275,6 +275,7 @@ public final class CommandService {
     Clip clip = change.clip();
     if (change.record() == null
         && change.access() == null
+        && change.recording() == null
         && change.accounts().isEmpty()
         && (actor == null || !AuditNotes.isAlwaysRecorded(command, clip))
         && (clip == null || clip.equals(state.getCatalogue().findClip(clip.name())))) {

@@ -29,8 +29,10 @@ import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.MatchEntry;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.origin.entry.Signer;
+import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ public final class MatchState {
   private final AuditLog auditLog = new AuditLog();
   private final AccessState access = new AccessState();
   private final Recordings recordings;
+  private final FanUploads uploads;
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
   /** Live streams and published uploads. Other uploads never leave the origin. */
@@ -78,6 +81,7 @@ public final class MatchState {
     this.log = log;
     this.signer = signer;
     recordings = new Recordings(log);
+    uploads = new FanUploads(recordings, this::deleteSegments);
   }
 
   public void applyEntry(int logIndex, MatchEntry entry) {
@@ -99,11 +103,10 @@ public final class MatchState {
     }
     access.applyEntry(logIndex, entry, matchId);
     if (change.clip() != null) {
-      recordings.applyClip(logIndex, catalogue.findClip(change.clip().name()), change.clip());
-      applyClip(change.clip());
+      applyClip(logIndex, change.clip());
     }
     if (change.recording() != null) {
-      recordings.applyChange(logIndex, change.recording());
+      applyRecordingChange(logIndex, change.recording());
     }
     if (change.segment() != null) {
       applySegment(logIndex, change.requestId(), change.segment());
@@ -139,8 +142,27 @@ public final class MatchState {
     directory.streams().forEach(entry -> publicStreamIds.add(entry.streamId()));
   }
 
-  private void applyClip(Clip clip) {
+  private void applyRecordingChange(int logIndex, RecordingChange change) {
+    Clip clip = catalogue.findClip(change.clipName());
+    if (!(change instanceof UploadChange)) {
+      recordings.applyChange(logIndex, change);
+    } else if (change instanceof UploadChange.Delete && clip != null) {
+      deleteSegments(clip.content().streamId());
+    }
+    uploads.applyChange(logIndex, lastEntryTimeMs, change);
+  }
+
+  private void deleteSegments(int streamId) {
+    SegmentIndex index = indexesByStreamId.remove(streamId);
+    for (int segmentIndex = 0; index != null && segmentIndex < index.getCount(); segmentIndex++) {
+      log.deleteBlob(index.getLogIndex(segmentIndex));
+    }
+  }
+
+  private void applyClip(int logIndex, Clip clip) {
     Clip previous = catalogue.findClip(clip.name());
+    recordings.applyClip(logIndex, previous, clip);
+    uploads.applyClip(lastEntryTimeMs, previous, clip);
     catalogue.putClip(clip);
     if (clip.kind() != Clip.Kind.UPLOAD) {
       return;
@@ -151,8 +173,7 @@ public final class MatchState {
       publicStreamIds.remove(clip.content().streamId());
       if (previous != null && previous.state() == Clip.State.PENDING) {
         // A rejected upload frees its space. What the arena has seen stays in the archive.
-        clip.listSegments().forEach(segment -> log.deleteBlob(getLogIndex(segment)));
-        indexesByStreamId.remove(clip.content().streamId());
+        deleteSegments(clip.content().streamId());
       }
     }
   }
@@ -317,6 +338,10 @@ public final class MatchState {
 
   public Recordings getRecordings() {
     return recordings;
+  }
+
+  public FanUploads getUploads() {
+    return uploads;
   }
 
   public AccessState getAccess() {

@@ -57,17 +57,29 @@ public final class Recordings {
   }
 
   void applyClip(int logIndex, @Nullable Clip previous, Clip clip) {
-    if (clip.kind() == Clip.Kind.FAN_FEED && clip.isOpen()) {
-      ClipState state =
-          statesByClipName.computeIfAbsent(clip.name(), name -> new ClipState(logIndex));
-      if (previous != null && previous.feed().hostId() != clip.feed().hostId()) {
-        state.sealedIds.addAll(state.piecesByRecordingId.keySet());
-      }
-    } else {
-      ClipState state = statesByClipName.remove(clip.name());
-      if (state != null) {
-        state.piecesByRecordingId.values().forEach(this::deleteBlobs);
-      }
+    if (clip.kind() != Clip.Kind.FAN_FEED) {
+      return;
+    }
+    if (!clip.isOpen()) {
+      closeClip(clip.name());
+      return;
+    }
+    openClip(logIndex, clip.name());
+    if (previous != null && previous.feed().hostId() != clip.feed().hostId()) {
+      ClipState state = getState(clip.name());
+      state.sealedIds.addAll(state.piecesByRecordingId.keySet());
+    }
+  }
+
+  void openClip(int logIndex, String clipName) {
+    statesByClipName.putIfAbsent(clipName, new ClipState(logIndex));
+  }
+
+  /** Deletes the clip's recordings. */
+  void closeClip(String clipName) {
+    ClipState state = statesByClipName.remove(clipName);
+    if (state != null) {
+      state.piecesByRecordingId.values().forEach(this::deleteBlobs);
     }
   }
 

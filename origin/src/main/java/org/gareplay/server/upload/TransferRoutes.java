@@ -1,0 +1,156 @@
+package org.gareplay.server.upload;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.NotFoundResponse;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.gareplay.protocol.record.Sha256;
+import org.gareplay.server.api.ApiRouter;
+import org.gareplay.server.api.Requests;
+import org.gareplay.server.ingest.UploadNormaliser;
+import org.gareplay.server.message.Names;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.UploadChange;
+import org.gareplay.server.origin.state.FanUpload;
+import org.gareplay.server.origin.state.FanUpload.Stage;
+import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.runtime.OriginReplica;
+import org.jspecify.annotations.Nullable;
+
+/** A fan's upload in pieces, which continues on any replica, and its deletion. */
+final class TransferRoutes {
+  static final String DEFAULT_TITLE = "Fan video";
+
+  private static final int NAME_DIGIT_COUNT = 16;
+
+  record StartRequest(@Nullable String key, @Nullable Long sizeBytes, @Nullable String title) {}
+
+  /** An upload as openapi.yaml describes it. It has sizes until it is accepted. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record UploadView(
+      String name,
+      String state,
+      @Nullable Integer sizeBytes,
+      @Nullable Integer storedBytes,
+      @Nullable String error) {}
+
+  private final OriginReplica replica;
+  private final UploadAdmission admission;
+  private final PieceCommitter committer;
+  private final PieceReceiver receiver = new PieceReceiver(Runtime.getRuntime().maxMemory());
+
+  TransferRoutes(OriginReplica replica, UploadAdmission admission, PieceCommitter committer) {
+    this.replica = replica;
+    this.admission = admission;
+    this.committer = committer;
+  }
+
+  void addRoutes(ApiRouter router) {
+    router.addFanRoute("POST uploads/start", this::startTransfer);
+    router.addAsyncTransferRoute("POST uploads/{name}/data", this::receivePiece);
+    router.addFanRoute(
+        "GET uploads/{name}",
+        context -> context.json(getOwnUpload(context, context.pathParam("name"))));
+    router.addFanRoute("DELETE uploads/{name}", this::deleteUpload);
+  }
+
+  /** Repeating the request with the same key finds the same upload. */
+  private void startTransfer(Context context) throws IOException {
+    if (ApiRouter.isOperator(context)) {
+      throw new ForbiddenResponse("an upload in pieces needs a ticket; operators use POST uploads");
+    }
+    StartRequest request = Requests.readJson(context, StartRequest.class);
+    String key = Requests.requireField(request.key(), "key");
+    if (!key.matches("[!-~]{1,80}")) {
+      throw new IllegalArgumentException("key must have 1 to 80 visible ASCII characters");
+    }
+    long sizeBytes = Requests.requireField(request.sizeBytes(), "size_bytes");
+    if (sizeBytes < 1 || sizeBytes > UploadNormaliser.MAX_UPLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "size_bytes must be an integer from 1 to " + UploadNormaliser.MAX_UPLOAD_BYTES);
+    }
+    String title = Names.checkTitle(Objects.requireNonNullElse(request.title(), "").strip());
+    int phoneId = ApiRouter.getPhoneId(context);
+    String hash =
+        Sha256.hashBytes((phoneId + " " + key).getBytes(StandardCharsets.UTF_8)).toString();
+    String name = "upload-" + hash.substring(0, NAME_DIGIT_COUNT);
+    if (replica.queryMatch(match -> findUpload(match, name, phoneId)).isEmpty()) {
+      admission.admitUpload(context);
+      replica.executeCommand(
+          new Command.ChangeRecording(
+              new UploadChange.Start(
+                  name, phoneId, title.isEmpty() ? DEFAULT_TITLE : title, (int) sizeBytes)));
+    }
+    UploadView upload = getOwnUpload(context, name);
+    if (upload.sizeBytes() != null && upload.sizeBytes() != sizeBytes) {
+      throw new CommandException(
+          CommandResult.Status.CONFLICT,
+          "the key belongs to a file of " + upload.sizeBytes() + " bytes");
+    }
+    context.json(upload);
+  }
+
+  private void receivePiece(Context context) throws IOException {
+    String name = context.pathParam("name");
+    int offset = Requests.readOffset(context);
+    boolean receiving = getOwnUpload(context, name).state().equals(formatStage(Stage.RECEIVING));
+    if (receiving) {
+      admission.admitPiece(context);
+    }
+    receiver.receivePiece(
+        context,
+        bytes ->
+            (receiving
+                    ? committer.commitPiece(name, offset, bytes)
+                    : CompletableFuture.<Void>completedFuture(null))
+                .thenRun(() -> context.json(getOwnUpload(context, name))));
+  }
+
+  private void deleteUpload(Context context) {
+    String name = context.pathParam("name");
+    replica.executeCommand(new Command.DeleteUpload(name, ApiRouter.getPhoneId(context)));
+    context.json(Map.of("name", name, "state", "deleted"));
+  }
+
+  private UploadView getOwnUpload(Context context, String name) {
+    int phoneId = ApiRouter.getPhoneId(context);
+    return replica
+        .queryMatch(match -> findUpload(match, Names.checkClipName(name), phoneId))
+        .orElseThrow(() -> new NotFoundResponse("upload \"" + name + "\" does not exist"));
+  }
+
+  private static Optional<UploadView> findUpload(MatchState match, String name, int phoneId) {
+    Clip clip = match.getCatalogue().findClip(name);
+    if (clip != null) {
+      return clip.kind() == Clip.Kind.UPLOAD && clip.phoneId() == phoneId
+          ? Optional.of(new UploadView(name, "accepted", null, null, null))
+          : Optional.empty();
+    }
+    return Optional.ofNullable(match.getUploads().findUpload(name))
+        .filter(upload -> upload.start().phoneId() == phoneId)
+        .map(TransferRoutes::describeUpload);
+  }
+
+  private static UploadView describeUpload(FanUpload upload) {
+    return new UploadView(
+        upload.getName(),
+        formatStage(upload.stage()),
+        upload.start().sizeBytes(),
+        upload.storedBytes(),
+        upload.stage() == Stage.REFUSED ? upload.refusal() : null);
+  }
+
+  private static String formatStage(Stage stage) {
+    return stage.name().toLowerCase(Locale.ROOT);
+  }
+}
