@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 class MomentTest {
   private static final int FRAME_MS = 33;
   private static final long DROPPED = -1;
-  private static final LongUnaryOperator ON_TIME = startMs -> 0;
 
   private final VirtualCluster cluster = new VirtualCluster(3, 1);
   private final List<VirtualCluster.Node> cameras = new ArrayList<>();
@@ -48,11 +47,11 @@ class MomentTest {
 
   @Test
   void shouldAlignCamerasWithDifferentPhasesFormatsAndJitter() {
-    addCamera("main", 200, ON_TIME);
+    addCamera("main", 200);
     cluster.advanceMs(1070);
     addCamera("jittery", 200, startMs -> startMs / 200 % 3 * 70);
     cluster.advanceMs(410);
-    addCamera("long", 2000, ON_TIME);
+    addCamera("long", 2000);
     cluster.advanceMs(15_000);
 
     Clip clip = cutMoment("goal", 17_345, 8000, 4000);
@@ -69,12 +68,12 @@ class MomentTest {
   @Test
   void shouldPublishWithinOneSegmentOfTheOutPoint() {
     for (int index = 0; index < 3; index++) {
-      addCamera("camera-" + index, 200, ON_TIME);
+      addCamera("camera-" + index, 200);
       cluster.advanceMs(67);
     }
     cluster.advanceMs(4000);
     for (int index = 0; index < 20; index++) {
-      long atMs = getNowMs() + 7 * index;
+      long atMs = getNowMs() + 7L * index;
       Clip clip = cutMoment("goal-" + index, atMs, 2000, 500);
 
       assertThat(getNowMs() - atMs - 500).isBetween((long) -FRAME_MS, 200L);
@@ -110,8 +109,8 @@ class MomentTest {
 
   @Test
   void shouldWaitOnlyBrieflyForADeadCamera() {
-    addCamera("main", 200, ON_TIME);
-    addCamera("dead", 200, ON_TIME);
+    addCamera("main", 200);
+    addCamera("dead", 200);
     cluster.advanceMs(7000);
     cluster.crashNode(cameras.get(1).id);
 
@@ -126,8 +125,8 @@ class MomentTest {
 
   @Test
   void shouldCutTheWholeMomentIfTheLeaderFailsBeforeTheOutPoint() {
-    addCamera("main", 200, ON_TIME);
-    addCamera("goal", 200, ON_TIME);
+    addCamera("main", 200);
+    addCamera("goal", 200);
     cluster.advanceMs(7000);
     int leaderId = cluster.getLeaderId();
     cluster.scheduleEvent(10_700_000, () -> cluster.crashNode(leaderId));
@@ -143,7 +142,7 @@ class MomentTest {
 
   @Test
   void shouldFindAnInstantFromBeforeAJumpOfMatchTime() {
-    addCamera("main", 200, ON_TIME);
+    addCamera("main", 200);
     cluster.advanceMs(9000);
     cluster.nodes.forEach(node -> cluster.crashNode(node.id));
     for (int id = 0; id < 3; id++) {
@@ -157,8 +156,8 @@ class MomentTest {
 
   @Test
   void shouldChangeAllAnglesWithOneEntry() {
-    addCamera("main", 200, ON_TIME);
-    addCamera("goal", 200, ON_TIME);
+    addCamera("main", 200);
+    addCamera("goal", 200);
     cluster.advanceMs(12_000);
     Clip clip = cutMoment("goal", 14_000, 10_000, 500);
     assertThat(execute(new Command.CutForFan("goal", -1)).requireOk()).isNotEqualTo("goal");
@@ -184,8 +183,8 @@ class MomentTest {
 
   @Test
   void shouldRefuseAFansCutOfAnyAngleOfAWithdrawnMoment() {
-    addCamera("main", 200, ON_TIME);
-    addCamera("goal", 200, ON_TIME);
+    addCamera("main", 200);
+    addCamera("goal", 200);
     cluster.advanceMs(12_000);
     cutMoment("foul", 12_000, 2000, 1000);
     execute(new Command.ModerateClip("foul", false)).requireOk();
@@ -196,8 +195,8 @@ class MomentTest {
 
   @Test
   void shouldRefuseAnInstantWithoutVideoAndLeaveOutAStoppedCamera() {
-    addCamera("main", 200, ON_TIME);
-    addCamera("goal", 200, ON_TIME);
+    addCamera("main", 200);
+    addCamera("goal", 200);
     cluster.advanceMs(7000);
     assertThat(execute(createCommand("early", 1000, 1000, 9000)).status())
         .isEqualTo(Status.CONFLICT);
@@ -242,9 +241,11 @@ class MomentTest {
     assertThat(firstMs + angle.inMs() - angle.startMs()).isCloseTo(momentStartMs, within(5L));
   }
 
-  /**
-   * @param delaysMs maps a segment's start to the encoder's delay, or to {@link #DROPPED}
-   */
+  private void addCamera(String stream, int segmentMs) {
+    addCamera(stream, segmentMs, startMs -> 0);
+  }
+
+  /** {@code delaysMs} maps a segment's start to the encoder's delay, or to {@link #DROPPED}. */
   private void addCamera(String stream, int segmentMs, LongUnaryOperator delaysMs) {
     VirtualCluster.Node node = cluster.new Node(cluster.nodes.size());
     cluster.nodes.add(node);
