@@ -50,7 +50,7 @@ ffmpeg's UDP and RTP inputs bind all interfaces whatever the URL's host, so the 
 A live source's channel count is unknown when the filters are chosen, and selecting two channels fails on mono. So `aformat` first admits
 every count from 2 to 63, which converts only mono. It needs `9C`: `9c` asks for a default layout, and nine channels have none. The talkback in
 the reproduction is now at -91 dB, with the programme unchanged at -13.5. True 5.1 loses its centre, hence `--audio-channels mix`; uploads have no options, so
-compressed 5.1 is mixed there.
+compressed 5.1 is mixed there. [A declared 5.1 layout is now mixed everywhere](recording-completeness.md#surround-sound).
 
 ## HLS
 

@@ -59,8 +59,10 @@ final class AudioAligner {
   private long lookaheadUs = LOOKAHEAD_US;
   private long nextTimestampUs;
 
-  /** The number of the latest frame's blocks if its timestamp has jumped ahead, or else 0. */
-  private int jumpedBlockCount;
+  /** The direction in which the latest frame's timestamp has jumped: -1, 0 or 1. */
+  private int latestJump;
+
+  private int latestBlockCount;
 
   private long latestArrivalUs;
   private long longestIntervalUs;
@@ -115,15 +117,15 @@ final class AudioAligner {
   /** {@code video} is null before the first picture. */
   void addAudio(long timestampUs, byte[] samples, @Nullable VideoTimeline video) {
     long videoEndUs = video == null ? 0 : video.getEndUs();
-    boolean jumped = false;
-    if (timestampUs != DecoderLog.NO_TIMESTAMP) {
-      if (timestampUs < nextTimestampUs - MAX_JITTER_US && jumpedBlockCount <= pending.size()) {
-        shiftLatestBlocks(jumpedBlockCount, timestampUs - nextTimestampUs);
-      }
-      jumped = !started || timestampUs > nextTimestampUs + MAX_JITTER_US;
-      nextTimestampUs = timestampUs;
+    long stepUs = timestampUs == DecoderLog.NO_TIMESTAMP ? 0 : timestampUs - nextTimestampUs;
+    int jump = Math.abs(stepUs) > MAX_JITTER_US ? Long.signum(stepUs) : 0;
+    boolean returned = jump * latestJump < 0;
+    if (returned && latestBlockCount <= pending.size()) {
+      shiftLatestBlocks(latestBlockCount, stepUs);
     }
-    jumpedBlockCount = jumped ? (samples.length + MAX_BLOCK_BYTES - 1) / MAX_BLOCK_BYTES : 0;
+    latestJump = started ? (returned ? 0 : jump) : 1;
+    latestBlockCount = (samples.length + MAX_BLOCK_BYTES - 1) / MAX_BLOCK_BYTES;
+    nextTimestampUs += stepUs;
     for (int start = 0; start < samples.length; start += MAX_BLOCK_BYTES) {
       int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
       pending.add(new Block(nextTimestampUs, videoEndUs, Arrays.copyOfRange(samples, start, end)));
@@ -237,8 +239,8 @@ final class AudioAligner {
   }
 
   /**
-   * Moves a frame that alone is ahead, and would hold back the later ones. ffmpeg scales the first
-   * timestamp after a change of the sample rate by the ratio of the rates.
+   * Moves a frame whose timestamp alone is wrong, and that would hold back the later ones. ffmpeg
+   * scales the first timestamp after a change of the sample rate by the ratio of the rates.
    */
   private void shiftLatestBlocks(int count, long shiftUs) {
     Deque<Block> shifted = new ArrayDeque<>();

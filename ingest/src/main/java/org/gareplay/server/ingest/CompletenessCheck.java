@@ -153,14 +153,25 @@ final class CompletenessCheck {
   private static @Nullable String findFileDefect(
       PacketListing listing, List<PacketTrack> tracks, Input part) throws IOException {
     Path file = part.findRecordedFile();
-    ContainerLayout layout = file == null ? null : ContainerLayout.readLayout(file, part.trusted());
+    ContainerLayout layout = null;
+    if (file != null) {
+      layout = ContainerLayout.readLayout(file, part.trusted());
+    } else if (listing.getByteCount() > 0 && !listing.getFormat().equals("mov")) {
+      // The demuxer of MP4 reports both defects, which saves that download.
+      layout = ContainerLayout.downloadLayout(part, listing.getByteCount());
+    }
     if ((layout != null && layout.isTruncated())
         || listing.hasDefect(Defect.TRUNCATION)
         || (TIMED_FORMATS.contains(listing.getFormat())
             && listing.getEndUs() < listing.getDeclaredUs() - MAX_DURATION_ERROR_US)) {
       return " is truncated";
     }
-    if (layout == null && listing.hasDefect(Defect.SECOND_HEADER)) {
+    boolean concatenated =
+        layout == null
+            ? listing.hasDefect(Defect.SECOND_HEADER)
+            : layout.getPartOffsets().size() > 1;
+    // A file has been split by now, and the FlvDemuxer follows a further header.
+    if (concatenated && file == null && !listing.getFormat().equals("flv")) {
       return " is a concatenation of files; download it, and publish the file";
     }
     if (!SPLICEABLE_FORMATS.contains(listing.getFormat()) && hasLostPackets(listing, tracks)) {

@@ -1,10 +1,11 @@
 package org.gareplay.server.ingest;
 
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,20 +53,20 @@ final class ContainerLayout {
   /** The offset of the sequence number in a moof box's payload. */
   private static final int SEQUENCE_NUMBER_OFFSET = 12;
 
-  private final FileChannel channel;
+  private final InputStream input;
   private final long fileBytes;
-  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
   private final List<Long> partOffsets = new ArrayList<>(List.of(0L));
   private int remainingElementCount;
-  private long bufferOffset;
+  private long inputOffset;
   private long offset;
   private boolean truncated;
   private boolean fragmented;
 
-  private ContainerLayout(FileChannel channel, int maxElementCount) throws IOException {
-    this.channel = channel;
-    fileBytes = channel.size();
-    remainingElementCount = maxElementCount;
+  private ContainerLayout(InputStream input, long fileBytes, boolean trusted) throws IOException {
+    this.input = new BufferedInputStream(input, BUFFER_BYTES);
+    this.fileBytes = fileBytes;
+    remainingElementCount = trusted ? Integer.MAX_VALUE : MAX_UNTRUSTED_ELEMENT_COUNT;
+    skipContainer();
   }
 
   /**
@@ -73,11 +74,15 @@ final class ContainerLayout {
    * MPEG-TS, or beyond the limit for a file that is not {@code trusted}.
    */
   static ContainerLayout readLayout(Path file, boolean trusted) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ContainerLayout layout =
-          new ContainerLayout(channel, trusted ? Integer.MAX_VALUE : MAX_UNTRUSTED_ELEMENT_COUNT);
-      layout.skipContainer();
-      return layout;
+    try (InputStream input = Files.newInputStream(file)) {
+      return new ContainerLayout(input, Files.size(file), trusted);
+    }
+  }
+
+  /** Like {@link #readLayout}, for a URL of {@code byteCount} bytes. */
+  static ContainerLayout downloadLayout(Input input, long byteCount) throws IOException {
+    try (Relay relay = new Relay(input)) {
+      return new ContainerLayout(relay.getStream(), byteCount, /* trusted= */ true);
     }
   }
 
@@ -96,8 +101,7 @@ final class ContainerLayout {
   }
 
   private void skipContainer() throws IOException {
-    String header = readText((int) Math.min(HEADER_BYTES, fileBytes));
-    offset = 0;
+    String header = peekText(HEADER_BYTES);
     try {
       if (FIRST_BOX_TYPES.stream().anyMatch(type -> header.startsWith(type, 4))) {
         skipBoxes();
@@ -165,7 +169,7 @@ final class ContainerLayout {
 
   /** RFC 8794, 6.2: the children of an element of unknown size follow its header. */
   private void skipElements() throws IOException {
-    while (hasElement(1) && peekText(1).charAt(0) != 0) {
+    while (hasElement(1) && !peekText(1).equals("\0")) {
       long elementOffset = offset;
       long id = readVariableInteger();
       if (id == EBML_HEADER_ID && elementOffset > 0) {
@@ -272,23 +276,18 @@ final class ContainerLayout {
 
   private String readText(int byteCount) throws IOException {
     String text = peekText(byteCount);
-    skipBytes(byteCount);
+    skipBytes(text.length() < byteCount ? Long.MAX_VALUE : byteCount);
     return text;
   }
 
   /** Returns fewer characters at the end of the file. */
   private String peekText(int byteCount) throws IOException {
-    if (offset < bufferOffset || offset + byteCount > bufferOffset + buffer.limit()) {
-      bufferOffset = offset;
-      channel.read(buffer.clear(), offset);
-      buffer.flip();
-    }
-    int start = (int) (offset - bufferOffset);
-    return new String(
-        buffer.array(),
-        start,
-        Math.min(byteCount, buffer.limit() - start),
-        StandardCharsets.ISO_8859_1);
+    input.skipNBytes(offset - inputOffset);
+    inputOffset = offset;
+    input.mark(byteCount);
+    byte[] bytes = input.readNBytes(byteCount);
+    input.reset();
+    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
   private static boolean endsInsidePacket(String header, long fileBytes) {

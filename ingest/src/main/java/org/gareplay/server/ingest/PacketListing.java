@@ -32,8 +32,8 @@ final class PacketListing {
     TRUNCATION("\\[error] (File ended prematurely|.*: partial file$)"),
     /** Only a gap tells whether video was lost with the bytes. */
     DAMAGE("\\[warning] (Packet corrupt|Failed to open fragment)|\\[error]|\\[info] Invalid track"),
-    /** The header of a further recording, which the demuxer ignores. */
-    SECOND_HEADER("\\[warning] (Found duplicated MOOV|Found unknown-length element with ID 0x185)");
+    /** The index of a further MP4 file, which the demuxer ignores. */
+    SECOND_HEADER("\\[warning] Found duplicated MOOV");
 
     private final Pattern pattern;
 
@@ -50,6 +50,7 @@ final class PacketListing {
   private String format = "";
   private long declaredUs;
   private long endUs;
+  private long byteCount;
 
   private PacketListing() {}
 
@@ -81,6 +82,11 @@ final class PacketListing {
   /** Returns the latest timestamp of any track. */
   long getEndUs() {
     return endUs;
+  }
+
+  /** Returns the length of the file or the download, or 0. */
+  long getByteCount() {
+    return byteCount;
   }
 
   boolean hasDefect(Defect defect) {
@@ -126,7 +132,7 @@ final class PacketListing {
     arguments.addAll(
         formatArguments(
             "-of compact -show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,size,flags"
-                + ":stream=index,codec_type:stream_disposition=attached_pic:format=format_name,duration"));
+                + ":stream=index,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
     CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
     try (FfmpegProcess process =
         new FfmpegProcess(
@@ -183,6 +189,7 @@ final class PacketListing {
       }
     } else if (line.startsWith("format|")) {
       format = fields.getOrDefault("format_name", "").split(",", -1)[0];
+      byteCount = Long.parseLong(fields.getOrDefault("size", "0").replace("N/A", "0"));
       declaredUs = Math.max(0, parseTimeUs(fields, "duration"));
     }
   }

@@ -1,6 +1,8 @@
 package org.gareplay.server.ingest;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +78,12 @@ final class Relay implements ByteConnection {
       process.checkExit(input);
     }
     return count;
+  }
+
+  /** Returns the bytes for a reader that knows their count, and needs no reason for a failure. */
+  InputStream getStream() {
+    // A process's stream fails to skip in a pipe.
+    return Channels.newInputStream(Channels.newChannel(process.getStandardOutput()));
   }
 
   @Override

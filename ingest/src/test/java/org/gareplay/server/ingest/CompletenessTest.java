@@ -98,6 +98,20 @@ class CompletenessTest {
     assertThat(NumberedVideo.describeTone(output)).matches("\\.?#{5}\\.{5,6}#{5}\\.+");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mp4", "avi"})
+  void failsAfterAConcatenationAtAUrl(String muxer) throws IOException {
+    Path file = createFile(1, "-f " + muxer);
+    try (TestFileServer server = new TestFileServer(directory)) {
+      assertThat(TestVideos.publishRecording(server.getUrl(file)).getDurationMs())
+          .isBetween(1000, 1100);
+      Files.write(file, Files.readAllBytes(file), StandardOpenOption.APPEND);
+
+      assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(file)))
+          .hasMessageContaining("is a concatenation");
+    }
+  }
+
   /** Each has packets that rightly give no frame. */
   @ParameterizedTest
   @ValueSource(

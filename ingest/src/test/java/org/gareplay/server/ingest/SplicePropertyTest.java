@@ -55,8 +55,8 @@ class SplicePropertyTest {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Container container = Container.values()[(int) (seed % Container.values().length)];
     SplicedSource source = new SplicedSource(container, random, directory);
-    boolean remote = container.isSegmented() && random.nextInt(4) > 0;
-    boolean uploaded = container.isUploadable() && random.nextBoolean();
+    boolean remote = random.nextInt(4) < (container.isSegmented() ? 3 : 1);
+    boolean uploaded = !remote && container.isUploadable() && random.nextBoolean();
     String description =
         "seed %s, %s: %s".formatted(seed, remote ? "URL" : uploaded ? "upload" : "file", source);
     Recording recording;
@@ -67,7 +67,9 @@ class SplicePropertyTest {
               : TestVideos.publishRecording(
                   remote ? server.getUrl(source.getFile()) : source.getFile().toString());
     } catch (IOException e) {
-      assertThat(source.isWellFormed()).as("%s fails with %s", description, e).isFalse();
+      assertThat(source.isWellFormed() && !(remote && container.repeatsHeader()))
+          .as("%s fails with %s", description, e)
+          .isFalse();
       return;
     }
 

@@ -72,6 +72,11 @@ final class SplicedSource {
       return this == MPEG_TS || this == MPEG_PS || this == HLS_TS;
     }
 
+    /** Returns whether each piece is a file whose header declares its tracks. */
+    boolean repeatsHeader() {
+      return !isSegmented() && !hasOneDecoder() && this != FLV;
+    }
+
     boolean isUploadable() {
       return !isSegmented() && this != MPEG_PS && this != FLV;
     }

@@ -240,9 +240,10 @@ class SynchroniserTest {
     }
   }
 
-  @Test
-  void oneFrameWhoseTimestampIsAheadDisplacesNoSound() throws IOException {
-    audioClock = timeUs -> timeUs + (timeUs / 21_334 == 400 ? 300_000 : 0);
+  @ParameterizedTest
+  @CsvSource({"300000", "-300000"})
+  void oneFrameWithAWrongTimestampDisplacesNoSound(long errorUs) throws IOException {
+    audioClock = timeUs -> timeUs + (timeUs / 21_334 == 400 ? errorUs : 0);
     audioDelayUs = -50_000;
     playSource();
     for (long timeMs = 100; timeMs < 29_800; timeMs += 5) {
