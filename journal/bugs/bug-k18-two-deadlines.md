@@ -9,10 +9,12 @@
 - **Test:** `TimelineTest.shouldKeepOneDeadlineIfAllReplicasCrashJustAfterAPublication`, `shouldReportOneDeadlineIfAllReplicasFailAtAnyStepOfACommit`, `shouldKeepADeadlineThatOnlyAnEdgeHasReceived`.
 - **Cost:** An acknowledgement takes one more commit; publication does not. Up to one more log entry per segment, which the log's limit does not count, so its preallocated array doubles.
 
-## What remains
+## What remained
+
+[A later design](../one-deadline-per-segment.md) replaced this fix, and closed the following gap.
 
 If only edges received the first deadline, and the next leader hears none of them, it signs a second. That one is later, for the same hashes.
-`TimelineTest.shouldKeepADeadlineThatOnlyACrashedEdgeHasReceived` is expected to fail.
+`TimelineTest.shouldKeepADeadlineThatOnlyACrashedEdgeHasReceived` showed it.
 
 The origin promises each segment the whole playout delay from its publication, and its signed timelines rely on that. No protocol can promise
 a single deadline as well. Sending the manifest and making its deadline durable are separate steps, and the replicas can crash between them:

@@ -75,7 +75,12 @@ class OriginFuzzTest {
       for (int id = 0; id < 3; id++) {
         cluster.getOrigin(id).onPublisherMessage(cluster.nowUs, VirtualCluster.PUBLISHER, message);
         cluster.getOrigin(id).onEdgeMessage(cluster.nowUs, VirtualCluster.EDGE, message);
-        cluster.getOrigin(id).onReplicaMessage(cluster.nowUs, (id + 1) % 3, message);
+        try {
+          cluster.getOrigin(id).onReplicaMessage(cluster.nowUs, (id + 1) % 3, message);
+        } catch (StorageFormatException e) {
+          // A well-formed request with another log's checksum must stop the replica.
+          assertThat(e).hasMessageContaining("contradicts this replica's");
+        }
       }
       cluster.publisher.onMessage(cluster.nowUs, 0, message);
       cluster.feed.onMessage(cluster.nowUs, 0, message);

@@ -15,7 +15,10 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.replica.PeerMessageKind;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
@@ -306,6 +309,26 @@ class TimelineTest extends ShortSegmentFixture {
     cluster.advanceMs(5000);
 
     assertOneDeadline();
+  }
+
+  /** The edge has everything before the segment, and the next leader has no clip to push. */
+  @Test
+  void shouldGiveAnEdgeTheRecordsThatFollowAnInheritedSegment() {
+    int leaderId = cluster.getLeaderId();
+    int publishedCount = cluster.published.size();
+    byte storedKind = PeerMessageKind.DEADLINE_STORED.writeTo(new WireWriter()).toByteArray()[0];
+    // The type, kind, term and round number of a follower's answer take 14 bytes.
+    cluster.messageFilter =
+        (receiverId, message) -> message.length != 14 || message[1] != storedKind;
+    cluster.advanceMs(250);
+    cluster.executeCommand(leaderId, new Command.CutClip("goal", "", "live", 0, 0)).requireOk();
+    assertThat(cluster.published).hasSize(publishedCount);
+
+    cluster.crashNode(leaderId);
+    cluster.messageFilter = (receiverId, message) -> true;
+    cluster.advanceMs(2000);
+
+    assertThat(cluster.edge.clipEntries).hasSize(1);
   }
 
   /** The leader publishes one more segment, after which no message reaches a replica. */

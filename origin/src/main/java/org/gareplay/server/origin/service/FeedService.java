@@ -72,6 +72,9 @@ public final class FeedService {
   /** The position of an edge that has received all of this leader's messages. */
   private int pushedPosition;
 
+  /** The records up to this log index precede the term, so only a replay carries them. */
+  private int inheritedIndex;
+
   private int pushedKeyIndex;
 
   public FeedService(Replica replica, MatchTimeService time, ClientTransport clients) {
@@ -118,6 +121,7 @@ public final class FeedService {
 
   /** Makes edges ask for the records that the previous leader committed but did not push. */
   void resetPosition() {
+    inheritedIndex = lastRecordIndex;
     pushedPosition = getPosition();
   }
 
@@ -136,6 +140,7 @@ public final class FeedService {
       pushedKeyIndex = keyIndex;
       records.addAll(replays.listManifests(0, time.getNowMs()));
     }
+    pushedPosition = Math.max(pushedPosition, Math.min(getPosition(), inheritedIndex));
     clients.sendMessage(
         listSubscribers(EdgeHost.ALL_EDGES),
         new OriginMessage.Records(
