@@ -317,9 +317,9 @@ class TimelineTest extends ShortSegmentFixture {
     int leaderId = cluster.getLeaderId();
     int publishedCount = cluster.published.size();
     byte storedKind = PeerMessageKind.DEADLINE_STORED.writeTo(new WireWriter()).toByteArray()[0];
-    // The type, kind, term and round number of a follower's answer take 14 bytes.
+    // The version, type, kind, term and round number of a follower's answer take 15 bytes.
     cluster.messageFilter =
-        (receiverId, message) -> message.length != 14 || message[1] != storedKind;
+        (receiverId, message) -> message.length != 15 || message[2] != storedKind;
     cluster.advanceMs(250);
     cluster.executeCommand(leaderId, new Command.CutClip("goal", "", "live", 0, 0)).requireOk();
     assertThat(cluster.published).hasSize(publishedCount);
