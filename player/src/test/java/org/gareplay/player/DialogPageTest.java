@@ -6,138 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatList;
 import com.microsoft.playwright.Mouse;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
-import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.phone.DutyLimits;
-import org.gareplay.server.ingest.UploadNormaliser;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Covers the page's two dialogs: sharing and settings. */
+/** Covers the page's two dialogs: a live camera and the settings. */
 class DialogPageTest extends PageFixture {
   /** The first byte of a WebM stream. A first slice may have no more. */
   private static final String WEBM_MAGIC = "1a";
 
   private volatile String feedState = "pending";
-
-  @Test
-  void sharesRecordingAndReportsRejectionAfterReload() {
-    originRoutes.post(
-        "/api/v1/uploads",
-        context -> {
-          originRequests.add(
-              context.queryParam("title") + " " + context.bodyInputStream().readAllBytes().length);
-          context.json(Map.of("name", "upload-1", "state", "pending"));
-        });
-    page.click("#open-share");
-    page.fill("#share-title", "Tor & Jubel ⚽");
-    chooseRecording();
-    assertThat(page.locator("#share-status")).containsText("after the venue approves it");
-    assertThatList(originRequests).contains("Tor & Jubel ⚽ 3000000");
-
-    page.click("#share >> text=Close");
-    page.click("#open-share");
-    assertThat(page.locator("#share-status")).isHidden();
-    assertThat(page.locator("#share-title")).isEmpty();
-
-    originRoutes.get(
-        "/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
-    page.reload();
-    assertThat(page.locator("#notices p")).hasText("The venue did not approve “Tor & Jubel ⚽”.");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          201 | published | The venue approved “Fan video”.
-          201 | withdrawn | The venue approved “Fan video”, and later withdrew it.
-          422 | none      | “Fan video” was not shared: the file has no video
-          502 | none      | It is not known whether “Fan video” arrived: the file has no video. If it did, it appears under Replays after the venue approves it.
-          503 | none      | It is not known whether “Fan video” arrived: the file has no video. If it did, it appears under Replays after the venue approves it.
-          """)
-  void reportsResultAfterReloadDuringUpload(int status, String state, String expectedNotice) {
-    CountDownLatch received = new CountDownLatch(1);
-    CountDownLatch reloaded = new CountDownLatch(1);
-    originRoutes.post(
-        "/api/v1/uploads",
-        context -> {
-          context.bodyInputStream().readAllBytes();
-          received.countDown();
-          reloaded.await();
-          context
-              .status(status)
-              .json(
-                  Map.of("name", "upload-1", "state", "pending", "error", "the file has no video"));
-        });
-    originRoutes.get(
-        "/api/v1/clips/upload-1",
-        context -> context.json(Map.of("state", state, "approved", true)));
-    page.clock().install();
-    page.click("#open-share");
-    chooseRecording();
-    page.waitForCondition(() -> received.getCount() == 0);
-    page.waitForResponse("**/api/uploads/*", page::reload);
-    reloaded.countDown();
-    page.waitForCondition(
-        () -> {
-          page.clock().fastForward(5000);
-          return page.locator("#notices p").allTextContents().contains(expectedNotice);
-        });
-    assertThat(page.locator("#notices p")).hasCount(1);
-  }
-
-  @Test
-  void reportsUploadThatFailsAfterSheetIsClosed() {
-    CountDownLatch sheetClosed = new CountDownLatch(1);
-    originRoutes.post(
-        "/api/v1/uploads",
-        context -> {
-          context.bodyInputStream().readAllBytes();
-          sheetClosed.await();
-          context.status(422).json(Map.of("error", "the file has no video"));
-        });
-    page.click("#open-share");
-    chooseRecording();
-    page.click("#share >> text=Close");
-    sheetClosed.countDown();
-    assertThat(page.locator("#notices p"))
-        .hasText("“Fan video” was not shared: the file has no video");
-    page.click("text=Dismiss");
-    assertThat(page.locator("#notices p")).hasCount(0);
-  }
-
-  @Test
-  void saysHowLongToWaitIfOriginRefusesUnreadUpload() {
-    originRoutes.post(
-        "/api/v1/uploads",
-        context -> context.status(429).header("Retry-After", "75").json(Map.of("error", "limit")));
-    page.click("#open-share");
-    chooseRecording();
-    assertThat(page.locator("#share-status")).containsText("limit. Try again in 75 s.");
-  }
-
-  @Test
-  void refusesOversizedFileWithoutSendingIt() throws IOException {
-    Path path = directory.resolve("large.mp4");
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.setLength(UploadNormaliser.MAX_UPLOAD_BYTES + 1);
-    }
-    page.click("#open-share");
-    page.setInputFiles("#share-file", path);
-    assertThat(page.locator("#share-status")).containsText("it has 257 MiB, and the limit is 256");
-    assertThatList(originRequests).isEmpty();
-  }
 
   @Test
   void tellsSharerWhetherOtherFansCanSeeTheCamera() {
@@ -178,7 +61,7 @@ class DialogPageTest extends PageFixture {
         });
     page.click("#open-share");
     page.click("#start-feed");
-    assertThat(page.locator("#notices p")).hasText("Your live video ended: an operator ended it");
+    assertThat(page.locator("#notices p")).hasText("Your live video ended: the venue ended it.");
     assertThat(page.locator("#feed")).isHidden();
     assertThatList(requests)
         .containsExactly("start", "start", "data", "data", "resume", "resume", "start", "data");
@@ -221,49 +104,6 @@ class DialogPageTest extends PageFixture {
     DutyLimits expected =
         new DutyLimits(false, DutyLimits.DEFAULT.minBatteryLevel(), Long.MAX_VALUE);
     page.waitForCondition(() -> client.limits.equals(expected));
-  }
-
-  @Test
-  void showsDecisionInOpenSheetAndUntilItIsDismissed() {
-    originRoutes.post(
-        "/api/v1/uploads",
-        context -> {
-          context.bodyInputStream().readAllBytes();
-          context.json(Map.of("name", "upload-1", "state", "pending"));
-        });
-    originRoutes.get(
-        "/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
-    page.click("#open-share");
-    chooseRecording();
-    String decision = "The venue did not approve “Fan video”.";
-    assertThat(page.locator("#share")).containsText(decision);
-    assertThat(page.locator("#share")).not().containsText("after the venue approves it");
-
-    page.reload();
-    assertThat(page.locator("#notices p")).hasText(decision);
-    page.click("text=Dismiss");
-    page.reload();
-    assertThat(page.locator("#notice")).hasText("Waiting for main…");
-    assertThat(page.locator("#notices p")).hasCount(0);
-  }
-
-  @Test
-  void keepsTitleThatIsTypedDuringUpload() {
-    CountDownLatch typed = new CountDownLatch(1);
-    originRoutes.post(
-        "/api/v1/uploads",
-        context -> {
-          context.bodyInputStream().readAllBytes();
-          typed.await();
-          context.json(Map.of("name", "upload-1", "state", "published"));
-        });
-    page.click("#open-share");
-    page.fill("#share-title", "First");
-    chooseRecording();
-    page.fill("#share-title", "Second");
-    typed.countDown();
-    assertThat(page.locator("#share-status")).containsText("“First” was shared");
-    assertThat(page.locator("#share-title")).hasValue("Second");
   }
 
   @Test
@@ -310,21 +150,54 @@ class DialogPageTest extends PageFixture {
         context -> context.json(Map.of("name", "fan-" + feedCount.incrementAndGet())));
     originRoutes.post(
         "/api/v1/feeds/fan-1/data",
-        context -> context.status(410).json(Map.of("error", "rejected")));
+        context ->
+            context
+                .status(410)
+                .json(
+                    Map.of(
+                        "error",
+                        "the camera sent no video for 15 s; its last video was not saved")));
     originRoutes.post(
         "/api/v1/feeds/fan-2/data",
         context -> context.json(Map.of("name", "fan-2", "state", "pending")));
     page.click("#open-share");
     page.click("#start-feed");
-    assertThat(page.locator("#notices p")).hasText("Your live video ended: rejected");
+    assertThat(page.locator("#notices p"))
+        .hasText(
+            "Your live video ended: your picture did not reach the venue. A part of it was not saved.");
     page.click("#open-share");
     page.click("#start-feed");
     assertThat(page.locator("#feed-state")).hasText("Waiting for approval");
     assertThat(page.locator("#notices p")).hasCount(0);
   }
 
-  private void chooseRecording() {
-    page.setInputFiles(
-        "#share-file", new FilePayload("goal.mp4", "video/mp4", new byte[3_000_000]));
+  @Test
+  void endsTheCameraAsSoonAsItsPageIsLeft() {
+    originRoutes.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
+    originRoutes.post(
+        "/api/v1/feeds/fan-1/data",
+        context -> context.json(Map.of("name", "fan-1", "state", "pending")));
+    page.click("#open-share");
+    page.click("#start-feed");
+    assertThat(page.locator("#feed-state")).hasText("Waiting for approval");
+    String url = page.url();
+
+    page.navigate("about:blank");
+    page.waitForCondition(() -> originRequests.contains("DELETE /api/v1/feeds/fan-1"));
+
+    page.navigate(url);
+    assertThat(page.locator("#notices p"))
+        .hasText("Your live video ended because the page was reloaded.");
+  }
+
+  @Test
+  void hidesTheOriginsOwnErrorFromAFanWhoCannotGoLive() {
+    originRoutes.post(
+        "/api/v1/feeds",
+        context -> context.status(503).json(Map.of("error", "replica 2 knows no leader")));
+    page.click("#open-share");
+    page.click("#start-feed");
+    assertThat(page.locator("#share-status"))
+        .hasText("Cannot go live: the venue is busy or cannot be reached.");
   }
 }

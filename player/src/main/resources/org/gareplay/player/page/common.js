@@ -7,7 +7,12 @@ export const getElement = (id) => document.getElementById(id);
 
 export const createFromTemplate = (id) => document.importNode(getElement(id).content.firstElementChild, true);
 
-export const waitMs = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+/** Ends early if the optional signal aborts. */
+export const waitMs = (durationMs, signal) =>
+  new Promise((resolve) => {
+    setTimeout(resolve, durationMs);
+    signal?.addEventListener('abort', resolve);
+  });
 
 /** Returns a function that runs its tasks one at a time, in order. */
 function createQueue() {
@@ -74,12 +79,12 @@ export function showNotice(message, subject = message, onDismiss = () => {}) {
 }
 
 /** Returns the message of an error response, with the wait that its Retry-After header gives. */
-export function describeError(body, retryAfterS) {
+function describeError(body, retryAfterS) {
   return retryAfterS && body?.error ? translate('{reason}. Try again in {seconds} s.', { reason: body.error, seconds: retryAfterS }) : body?.error;
 }
 
 /** Returns whether a change that got this error response may still have taken effect. */
-export const isOutcomeUnknown = (status, retryAfterS) => status === 502 || (status === 503 && !retryAfterS);
+const isOutcomeUnknown = (status, retryAfterS) => status === 502 || (status === 503 && !retryAfterS);
 
 /** Sets an element's text and hides it if empty. An unchanged live region is not announced again. */
 export function setText(id, text) {
@@ -89,9 +94,10 @@ export function setText(id, text) {
 }
 
 /** Sends a Blob as it is and any other body as JSON. Rejects with the server's error message. */
-export async function callApi(method, path, body) {
+export async function callApi(method, path, body, signal) {
   const response = await fetch(`/api/${path}`, {
     method,
+    signal,
     body: body instanceof Blob ? body : JSON.stringify(body),
   });
   const result = await response.json().catch(() => ({}));
@@ -99,5 +105,5 @@ export async function callApi(method, path, body) {
   const { status, headers } = response;
   const retryAfterS = headers.get('Retry-After');
   const message = describeError(result, retryAfterS) ?? `HTTP status ${status}`;
-  throw Object.assign(new Error(message), { status, refused: !isOutcomeUnknown(status, retryAfterS) });
+  throw Object.assign(new Error(message), { status, retryAfterS, refused: !isOutcomeUnknown(status, retryAfterS) });
 }

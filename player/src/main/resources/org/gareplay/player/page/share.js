@@ -1,4 +1,6 @@
 import { callApi, getElement, removeNotice, setText, showNotice, waitMs } from './common.js';
+import { describeFailure, describeFeedEnd, STATUS_FEED_ENDED } from './share-errors.js';
+import { translate } from './translate.js';
 import { clearSentTitle, initialiseUploads, resetUploadStatus } from './uploads.js';
 
 const FEED_SLICE_MS = 500;
@@ -9,15 +11,14 @@ const RETRY_DELAY_MS = 500;
 const RETRY_TIMEOUT_MS = 30_000;
 /** The origin has lost the recording's decoder, and needs a new recording. */
 const STATUS_RECORDING_LOST = 412;
-
-/** The error names the cause, and any video that was not saved. */
-const STATUS_FEED_ENDED = 410;
 /** Together these fit a phone's 0.5 Mbit/s uplink. */
 const FEED_BITRATES = { videoBitsPerSecond: 400_000, audioBitsPerSecond: 32_000 };
 
 /** The origin shortens a camera's title to this many bytes of UTF-8. */
 const MAX_FEED_TITLE_BYTES = 48;
 const FEED_SUBJECT = 'feed';
+/** Holds the path of this tab's running feed, and outlasts a reload. */
+const FEED_PATH_KEY = 'gareplay.feed-path.v1';
 
 /** The origin's latest description of the fan's own feed; null while the origin does not answer. */
 let feed = null;
@@ -27,11 +28,11 @@ const getTitle = () => getElement('share-title').value.trim();
 /** Says whether other fans can see the feed, which only the signed list of streams tells. */
 export function renderFeedState(streams) {
   const stream = streams.find(({ name, ended }) => name === feed?.name && !ended);
-  if (feed === null) setText('feed-state', 'Connecting…');
-  else if (stream?.stopped) setText('feed-state', 'Stopped by the venue. Nobody can see it.');
-  else if (stream) setText('feed-state', 'Live in the arena');
-  else if (feed.state === 'pending') setText('feed-state', 'Waiting for approval');
-  else setText('feed-state', 'Not on air');
+  if (feed === null) setText('feed-state', translate('Connecting…'));
+  else if (stream?.stopped) setText('feed-state', translate('Stopped by the venue. Nobody can see it.'));
+  else if (stream) setText('feed-state', translate('Live in the arena'));
+  else if (feed.state === 'pending') setText('feed-state', translate('Waiting for approval'));
+  else setText('feed-state', translate('Not on air'));
 }
 
 /** Returns whether a request may succeed later. The origin answers 409 to an overlapping one. */
@@ -96,17 +97,19 @@ async function runFeed(camera, path) {
   };
   getElement('feed-preview').srcObject = camera;
   getElement('feed').hidden = false;
+  sessionStorage.setItem(FEED_PATH_KEY, path);
   try {
     while (!stopping.signal.aborted && (await sendRecording(camera, path, stopping.signal))) {
       await postToFeed(`${path}/resume`, undefined, stopping.signal);
     }
   } catch (error) {
-    if (!stopping.signal.aborted) showNotice(`Your live video ended: ${error.message}`, FEED_SUBJECT);
+    if (!stopping.signal.aborted) showNotice(describeFeedEnd(error), FEED_SUBJECT);
   }
   closeCamera(camera);
+  sessionStorage.removeItem(FEED_PATH_KEY);
   // The origin also ends an idle feed, so a failed request needs no retry.
   await callApi('DELETE', path).catch((error) => {
-    if (stopping.signal.aborted && error.status === STATUS_FEED_ENDED) showNotice(`Your live video ended: ${error.message}`, FEED_SUBJECT);
+    if (stopping.signal.aborted && error.status === STATUS_FEED_ENDED) showNotice(describeFeedEnd(error), FEED_SUBJECT);
   });
 }
 
@@ -115,20 +118,30 @@ function closeCamera(camera) {
   getElement('feed').hidden = true;
 }
 
+/** Without this request, viewers would wait for the origin's idle timeout. Returns whether a feed ran. */
+function endInterruptedFeed() {
+  const path = sessionStorage.getItem(FEED_PATH_KEY);
+  if (path) fetch(`/api/${path}`, { method: 'DELETE', keepalive: true }).catch(() => {});
+  return path !== null;
+}
+
+/** Rejects with the reason in words for the fan. */
+async function openCamera(title) {
+  const excess = title.slice(new TextEncoder().encodeInto(title, new Uint8Array(MAX_FEED_TITLE_BYTES)).read);
+  if (excess) throw new Error(translate('the title is {count} character(s) too long', { count: [...excess].length }));
+  if (!navigator.mediaDevices) throw new Error(translate('browsers allow the camera only on localhost'));
+  return navigator.mediaDevices.getUserMedia({ video: { facingMode: 'environment', width: 640, height: 360 }, audio: true }).catch(({ name }) => {
+    throw new Error(name === 'NotAllowedError' ? translate('the camera or the microphone is not allowed') : translate('no camera and microphone are available'));
+  });
+}
+
 async function startFeed() {
   let camera;
   getElement('start-feed').disabled = true;
   try {
-    const title = getTitle() || 'Fan camera';
-    const excess = title.slice(new TextEncoder().encodeInto(title, new Uint8Array(MAX_FEED_TITLE_BYTES)).read);
-    if (excess) throw new Error(`the title is ${[...excess].length} character(s) too long`);
-    if (!navigator.mediaDevices) throw new Error('browsers allow the camera only on localhost');
-    camera = await navigator.mediaDevices.getUserMedia({
-      video: { facingMode: 'environment', width: 640, height: 360 },
-      audio: true,
-    });
-    const query = new URLSearchParams({ title });
-    feed = await callApi('POST', `origin/feeds?${query}`);
+    const title = getTitle() || translate('Fan camera');
+    camera = await openCamera(title);
+    feed = await callApi('POST', `origin/feeds?${new URLSearchParams({ title })}`);
     renderFeedState([]);
     getElement('share').close();
     clearSentTitle(title);
@@ -136,7 +149,7 @@ async function startFeed() {
     await runFeed(camera, `origin/feeds/${encodeURIComponent(feed.name)}`);
   } catch (error) {
     closeCamera(camera);
-    setText('share-status', `Cannot go live: ${error.message}`);
+    setText('share-status', translate('Cannot go live: {reason}.', { reason: camera ? describeFailure(error) : error.message }));
   }
   getElement('start-feed').disabled = false;
 }
@@ -147,5 +160,9 @@ export function initialiseSharing() {
     getElement('share').showModal();
   };
   getElement('start-feed').onclick = startFeed;
-  initialiseUploads(() => getTitle() || 'Fan video');
+  initialiseUploads(() => getTitle() || translate('Fan video'));
+  addEventListener('pagehide', endInterruptedFeed);
+  // A page that has crashed got no such event.
+  if (endInterruptedFeed()) showNotice(translate('Your live video ended because the page was reloaded.'), FEED_SUBJECT);
+  sessionStorage.removeItem(FEED_PATH_KEY);
 }

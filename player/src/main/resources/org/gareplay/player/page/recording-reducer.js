@@ -1,0 +1,97 @@
+/** The origin's top rendition is no larger. */
+const MAX_LONG_SIDE_PIXELS = 1280;
+const MAX_SHORT_SIDE_PIXELS = 720;
+const BITRATES = { videoBitsPerSecond: 2_000_000, audioBitsPerSecond: 96_000 };
+/** Below this, the smaller file would not repay the time and the quality. */
+const MIN_SOURCE_BITS_PER_SECOND = 4_500_000;
+/** A longer gap between two pictures means that some were skipped. */
+const MAX_FRAME_GAP_S = 0.25;
+const MAX_DURATION_ERROR_S = 0.5;
+const EVENT_TIMEOUT_MS = 5000;
+
+/** Rejects on an error of the element, after the timeout, or once signal aborts. */
+function waitForEvent(video, type, signal, timeoutMs = EVENT_TIMEOUT_MS) {
+  return new Promise((resolve, reject) => {
+    signal.throwIfAborted();
+    signal.addEventListener('abort', () => reject(signal.reason));
+    video.addEventListener(type, resolve);
+    video.addEventListener('error', () => reject(video.error));
+    setTimeout(() => reject(new Error(`no ${type} event within ${timeoutMs} ms`)), timeoutMs);
+  });
+}
+
+/** Runs action on a muted element that has loaded the first picture of blob. */
+async function useVideo(blob, signal, action) {
+  const video = Object.assign(document.createElement('video'), { muted: true, playsInline: true, preload: 'auto', src: URL.createObjectURL(blob) });
+  try {
+    await waitForEvent(video, 'loadeddata', signal);
+    return await action(video);
+  } finally {
+    URL.revokeObjectURL(video.src);
+    video.removeAttribute('src');
+    video.load();
+  }
+}
+
+/** A recorder's file declares no duration until a player has reached its end. */
+async function measureDurationS(video, signal) {
+  video.currentTime = Number.MAX_SAFE_INTEGER;
+  await waitForEvent(video, 'seeked', signal);
+  return video.duration;
+}
+
+function createCanvas({ videoWidth, videoHeight }) {
+  const scale = Math.min(1, MAX_LONG_SIDE_PIXELS / Math.max(videoWidth, videoHeight), MAX_SHORT_SIDE_PIXELS / Math.min(videoWidth, videoHeight));
+  const scaleSide = (pixels) => 2 * Math.round((pixels * scale) / 2);
+  return Object.assign(document.createElement('canvas'), { width: scaleSide(videoWidth), height: scaleSide(videoHeight) });
+}
+
+/** Plays the video once into a recorder. Rejects if any part of it was not drawn. */
+async function recordPlayback(video, audioTrack, signal, onProgress) {
+  const canvas = createCanvas(video);
+  const recorder = new MediaRecorder(new MediaStream([...canvas.captureStream().getTracks(), audioTrack]), BITRATES);
+  const recorded = new Promise((resolve, reject) => Object.assign(recorder, { ondataavailable: ({ data }) => resolve(data), onerror: reject }));
+  const durationS = video.duration;
+  let drawnS = 0;
+  const drawFrames = (onSkip) =>
+    video.requestVideoFrameCallback((nowMs, { mediaTime }) => {
+      if (mediaTime - drawnS > MAX_FRAME_GAP_S) return onSkip(new Error(`no picture from ${drawnS} to ${mediaTime} s`));
+      drawnS = mediaTime;
+      canvas.getContext('2d').drawImage(video, 0, 0, canvas.width, canvas.height);
+      onProgress(drawnS / durationS);
+      return drawFrames(onSkip);
+    });
+  try {
+    recorder.start();
+    const ended = waitForEvent(video, 'ended', signal, 1000 * durationS + EVENT_TIMEOUT_MS);
+    await Promise.race([Promise.all([video.play(), ended]), new Promise((resolve, reject) => drawFrames(reject)), recorded]);
+  } finally {
+    recorder.stop();
+  }
+  if (durationS - drawnS > MAX_FRAME_GAP_S) throw new Error(`no picture after ${drawnS} of ${durationS} s`);
+  return recorded;
+}
+
+async function reduceVideo(video, file, maxDurationS, signal, onProgress) {
+  const durationS = video.duration;
+  // A browser hides a sound track that it cannot decode, so a file without one is sent as it is.
+  const [audioTrack] = video.captureStream().getAudioTracks();
+  if (!audioTrack || video.videoWidth === 0 || durationS > maxDurationS - MAX_DURATION_ERROR_S || (8 * file.size) / durationS < MIN_SOURCE_BITS_PER_SECOND) return file;
+  const reduced = await recordPlayback(video, audioTrack, signal, onProgress);
+  const reducedS = await useVideo(reduced, signal, (result) => measureDurationS(result, signal));
+  return Math.abs(reducedS - durationS) < MAX_DURATION_ERROR_S && reduced.size < file.size ? reduced : file;
+}
+
+/**
+ * Resolves to { blob, durationS }. The blob is a smaller recording of the file, or the file itself
+ * if this browser cannot make a complete one. durationS is NaN or Infinity if it is unknown.
+ */
+export async function reduceRecording(file, maxDurationS, signal, onProgress) {
+  let durationS = NaN;
+  const blob = await useVideo(file, signal, (video) => {
+    durationS = video.duration;
+    return reduceVideo(video, file, maxDurationS, signal, onProgress);
+  }).catch(() => file);
+  signal.throwIfAborted();
+  return { blob, durationS };
+}
