@@ -247,7 +247,9 @@ class ReplayPageTest extends PageFixture {
   })
   void endsLastSecondsWhenCameraIsStoppedOrCutIsWithdrawn(boolean stopped, String expectedToast) {
     acceptCuts();
-    client.playSegments(segments, 0, 7);
+    client.playSegments(segments, 0, 1);
+    waitForVideo("video.videoWidth === 320");
+    client.playSegments(segments, 1, 7);
     waitForVideo("video.currentTime > 12");
     assertEquals(List.of(320, 10), replayLastSeconds(""));
     assertThat(page.locator("#toast")).hasText("Saved to Replays");

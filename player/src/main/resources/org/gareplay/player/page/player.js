@@ -31,6 +31,7 @@ export class Player {
   #onReplayError;
   #loading = new AbortController();
   #replay = null;
+  #startPositionMs = 0;
   #lastTimeS = 0;
   #progressAtMs = -Infinity;
   #waitingSinceMs = 0;
@@ -62,6 +63,7 @@ export class Player {
     const video = this.#video;
     video.defaultPlaybackRate = video.playbackRate = rate;
     video.autoplay = !paused;
+    this.#startPositionMs = positionMs;
     video.addEventListener('error', this.#onReplayError, { signal });
     // Creating the native controls blocks the main thread, so it follows the first frame.
     video.addEventListener('loadeddata', () => (video.controls = true), { signal });
@@ -70,16 +72,16 @@ export class Player {
       signal.throwIfAborted();
       this.#replay = replay;
       this.#waitingSinceMs = performance.now();
-      if (replay.in_ms > 0) {
-        // The native controls restart at time 0.
-        const skipToInPoint = () => Math.round(1000 * video.currentTime) < replay.in_ms && (video.currentTime = replay.in_ms / 1000);
-        ['loadedmetadata', 'seeking'].forEach((type) => video.addEventListener(type, skipToInPoint, { signal }));
+      const skipToMs = (timeMs) => Math.round(1000 * video.currentTime) < Math.round(timeMs) && (video.currentTime = timeMs / 1000);
+      video.addEventListener('loadedmetadata', () => skipToMs(Math.max(positionMs, replay.in_ms)), { signal });
+      // The native controls restart at time 0.
+      video.addEventListener('seeking', () => skipToMs(replay.in_ms), { signal });
+      if (canLoadParts) {
+        const loader = new PartLoader(video, signal);
+        await Promise.all([loader.setDurationS(replay.out_ms / 1000), loader.loadParts(replay.path)]);
+      } else {
+        video.src = `${replay.path}/index.m3u8`;
       }
-      const loader = canLoadParts ? new PartLoader(video, signal) : null;
-      if (!loader) video.src = `${replay.path}/index.m3u8`;
-      video.currentTime = positionMs / 1000;
-      if (!paused) video.play().catch(() => {}); // Rejected if the fan leaves the replay first.
-      if (loader) await Promise.all([loader.setDurationS(replay.out_ms / 1000), loader.loadParts(replay.path)]);
     } catch {
       if (!signal.aborted) this.#onReplayError();
     }
@@ -92,12 +94,16 @@ export class Player {
   changeAngle(description, convertPositionMs) {
     const video = this.#video;
     const canvas = this.#heldPicture;
-    const { currentTime, playbackRate: rate, paused, ended } = video;
+    const { playbackRate: rate, ended } = video;
+    // An angle that has not played yet is still at time 0, and paused until it can play.
+    const started = video.played.length > 0;
+    const paused = video.paused && (started || !video.autoplay);
+    const positionMs = started || video.currentTime > 0 ? 1000 * video.currentTime : this.#startPositionMs;
     const hadPicture = this.hasPicture();
     if (canvas.hidden && hadPicture) {
       Object.assign(canvas, { width: video.videoWidth, height: video.videoHeight }).getContext('2d').drawImage(video, 0, 0);
     }
-    this.playReplay(description, ended ? { rate } : { rate, paused, positionMs: convertPositionMs(1000 * currentTime) });
+    this.playReplay(description, ended ? { rate } : { rate, paused, positionMs: convertPositionMs(positionMs) });
     canvas.hidden = !hadPicture;
     const showVideo = () => (canvas.hidden ||= !video.seeking);
     ['loadeddata', 'seeked'].forEach((type) => video.addEventListener(type, showVideo, { signal: this.#loading.signal }));
