@@ -17,12 +17,13 @@ phones got a [second deadline](bugs/bug-k18-two-deadlines.md). A deadline must b
 
 A proposal carries its term. It is final once the leader and a follower have synced it. A new leader serves only after a follower's pong, which lists that
 follower's proposals, and it keeps the one of the highest term. The later deadline is not always the later leader's, because their disks differ.
-Edges no longer report deadlines.
+Edges no longer report deadlines. In simulations of one cluster with 200 ms segments, three seeds, the median wait after capture changed by under 1 ms.
 
 ## Wrong guesses
 
 - **Proposing the log entry at the same time**, as a second way to become final. A leader could then crash with the deadline recorded but unpublished, and the next one
   never reported the publication. The entry now follows the publication, and an unanswered proposal is repeated.
+- **Holding back the edges' position is enough.** When a new leader published an inherited segment, the position passed clip entries of the earlier term that no push carried. Two of 360 campaign runs found it; such a push now requires a replay.
 - **Adding the longest of eight recent rounds to the delay.** After disks recovered from 600 ms syncs, segments got 2,594 ms instead of 2,000.
 - **Adding one sync.** On a busy disk a proposal first waits for the running sync: 1,101 ms were left at 900 ms per sync. The leader now adds the previous round's duration,
   limited to one or two current syncs plus the round trip.

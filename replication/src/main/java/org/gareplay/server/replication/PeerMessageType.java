@@ -13,7 +13,7 @@ enum PeerMessageType {
   BLOB_ABSENT(5),
   APPLICATION(6);
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private final int code;
 
