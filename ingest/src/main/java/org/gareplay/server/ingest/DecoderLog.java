@@ -286,7 +286,8 @@ final class DecoderLog {
       return;
     }
     boolean latm = track.group("type").equals("11");
-    if (latm && track.group("id") != null) {
+    // Newer versions of ffmpeg give every track of HLS the id 0.
+    if (latm && track.group("id") != null && !track.group("id").equals("0x0")) {
       latmIds.add(track.group("id"));
     }
     if (track.group("untyped") != null && latm) {

@@ -2,7 +2,6 @@ package org.gareplay.server.ingest;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +51,9 @@ interface Demuxer {
   /** Returns bytes that declare exactly the tracks of these packets to ffmpeg's probe. */
   byte[] createHeader(Packet video, @Nullable Packet audio);
 
-  /** Returns the input options that ffmpeg needs for {@code audio}. */
-  default List<String> listOptions(Track audio) {
-    return List.of();
+  /** Returns a part's {@code input} with the options that ffmpeg needs for this container. */
+  default Input adaptInput(Input input, @Nullable Track audio) {
+    return input;
   }
 
   /** Returns whether the container announces a track that may become the selected audio. */

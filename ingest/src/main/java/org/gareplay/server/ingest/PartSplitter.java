@@ -22,7 +22,7 @@ final class PartSplitter implements Demuxer.PacketSink {
   private static final long RECORDED_AUDIO_TIMEOUT_US = 5_000_000;
 
   /** Covers the timeouts for video without timestamps. */
-  private static final int MAX_HELD_VIDEO_BYTES = 1 << 20;
+  private static final long MAX_HELD_VIDEO_BYTES = 1 << 20;
 
   private static final int MAX_HELD_BYTES = 32 << 20;
   private static final int BUFFER_BYTES = 1 << 16;
@@ -149,10 +149,10 @@ final class PartSplitter implements Demuxer.PacketSink {
     }
     Packet firstAudio = findHeldPacket(/* ofVideo= */ false);
     boolean audioExpected = demuxer.expectsAudio();
-    Input partInput = input.toSplitPart(demuxer.getFormat(), firstAudio != null, audioExpected);
-    if (firstAudio != null) {
-      partInput = partInput.withDecoderOptions(demuxer.listOptions(firstAudio.track()));
-    }
+    Input partInput =
+        demuxer.adaptInput(
+            input.toSplitPart(demuxer.getFormat(), firstAudio != null, audioExpected),
+            firstAudio == null ? null : firstAudio.track());
     PipedPart started = new PipedPart(partInput, ++partCount, audioExpected);
     part = started;
     output = new BufferedOutputStream(started.getPipe(), BUFFER_BYTES);

@@ -103,6 +103,15 @@ final class ProgramStreamDemuxer implements Demuxer {
     return header.toByteArray();
   }
 
+  /**
+   * Omits the {@link AspectRatioOptions}. Most frames have no timestamp, and ffmpeg infers wrong
+   * ones unless its probe has decoded the video.
+   */
+  @Override
+  public Input adaptInput(Input partInput, @Nullable Track audio) {
+    return partInput.withoutDecoderOption("-codec_whitelist");
+  }
+
   @Override
   public boolean expectsAudio() {
     return !input.isMuted() && audioBound >= Math.max(1, input.audioTrack());

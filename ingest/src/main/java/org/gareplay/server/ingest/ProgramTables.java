@@ -156,7 +156,7 @@ final class ProgramTables {
     if (pid == 0 && section[0] == 0) {
       readAssociations(fields);
     } else if (section[0] == PMT_TABLE_ID && pidsByProgram.containsKey((int) fields.getChar(3))) {
-      tracksByProgram.put((int) fields.getChar(3), parseTracks(fields));
+      tracksByProgram.put((int) fields.getChar(3), parseTracks(section));
     }
     List<Declaration> listed = tracksByProgram.values().stream().flatMap(List::stream).toList();
     if (!describeTracks(listed).equals(describeTracks(tracks))) {
@@ -182,15 +182,16 @@ final class ProgramTables {
     latestSectionsByPid.keySet().removeIf(pid -> !isTablePid(pid));
   }
 
-  private static List<Declaration> parseTracks(ByteBuffer section) {
+  private static List<Declaration> parseTracks(byte[] bytes) {
+    ByteBuffer section = ByteBuffer.wrap(bytes, 0, bytes.length - Integer.BYTES);
     int offset = Math.min(section.limit(), 12 + (section.getChar(10) & 0xfff));
-    byte[] programInfo = Arrays.copyOfRange(section.array(), 12, offset);
+    byte[] programInfo = Arrays.copyOfRange(bytes, 12, offset);
     List<String> programDescriptors = listDescriptors(programInfo, 0);
     boolean bluRay = programDescriptors.contains("HDMV") || programDescriptors.contains("HDPR");
     List<Declaration> declarations = new ArrayList<>();
     while (offset + 5 <= section.limit()) {
       int end = Math.min(section.limit(), offset + 5 + (section.getChar(offset + 3) & 0xfff));
-      byte[] entry = Arrays.copyOfRange(section.array(), offset, end);
+      byte[] entry = Arrays.copyOfRange(bytes, offset, end);
       int type = entry[0] & 0xff;
       List<String> descriptors = listDescriptors(entry, 5);
       String audioFormat =

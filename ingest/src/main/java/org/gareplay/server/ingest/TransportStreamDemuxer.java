@@ -104,10 +104,10 @@ final class TransportStreamDemuxer implements Demuxer {
 
   /** ffmpeg takes LATM only from packets, which may follow its probe. */
   @Override
-  public List<String> listOptions(Track audio) {
-    return audio.codec().equals(MpegCodec.AAC_LATM.name())
-        ? Input.listLatmOptions(Integer.toString(audio.id()))
-        : List.of();
+  public Input adaptInput(Input input, @Nullable Track audio) {
+    return audio != null && audio.codec().equals(MpegCodec.AAC_LATM.name())
+        ? input.withDecoderOptions(Input.listLatmOptions(Integer.toString(audio.id())))
+        : input;
   }
 
   @Override
