@@ -1,5 +1,7 @@
 # A changed audio track stayed mute
 
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
+
 - **Found by:** The independent test of ingest.
 - **Symptom:** A new PID or codec in MPEG-TS gave silence without a warning.
 - **Cause:** Only a connection that had never had audio reacted to a new track, and decoding errors were ignored.

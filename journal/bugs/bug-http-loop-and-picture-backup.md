@@ -1,8 +1,9 @@
-# Looped and still sources over HTTP lose video
+# Looped and still sources over HTTP lost video
 
-**Finder.** The independent test of the clients, and that of the fixes to ingest, as leads.
-
-**Symptom.** `publish --loop` of MPEG-TS over HTTP loses its first second on each repeat. A JPEG at a URL as `--backup` saves under 1 s in 10 s.
-Seen by one test only: `--loop` misplaces sound that is shorter than the video, and loses about 1 s of sound per repeat with an edit list.
-
-**State.** Open. No cause is traced, no fix was tried, and no test shows it.
+- **Found by:** The independent test of the clients, and that of the fixes to ingest, as leads.
+- **Symptom:** `publish --loop` of MPEG-TS over HTTP lost its first second on each repeat. A JPEG at a URL as `--backup` saved under 1 s in 10 s.
+- **Cause:** Every URL got `-stream_loop`, which seeks badly in MPEG-TS. A picture was one frame per connection, with 0.5 s between connections.
+- **Fix:** MPEG-TS reaches the decoder [through a pipe](../decoder-restarts.md), and is opened again at its end. The pipeline repeats a single picture itself.
+- **Test:** `RepeatedUrlTest`.
+- **Cost:** The picture is fetched once each time that the backup starts.
+- **Still open:** Seen by one test only, and not traced: `--loop` misplaces sound that is shorter than the video, and loses about 1 s of sound per repeat with an edit list.

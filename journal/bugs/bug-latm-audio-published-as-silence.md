@@ -1,5 +1,7 @@
 # Live AAC in LATM was published as silence
 
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
+
 - **Found by:** The independent test of clients.
 - **Symptom:** No sound and no warning, if the first audio packet came over 200 ms after the first picture.
 - **Cause:** ffmpeg takes the codec of MPEG-TS types 0x11 and 0x06 from their packets. After the short probe, the track was neither audio nor new.

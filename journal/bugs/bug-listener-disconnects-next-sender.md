@@ -1,5 +1,7 @@
 # A sender without the selected audio cost the next sender its connection
 
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
+
 - **Found by:** The comparison of the ingest fixes with 1b9a51d0.
 - **Symptom:** After a sender that lacked `--audio-channels` or `--audio-track`, a listener disconnected the next, correct sender once.
 - **Cause:** ffmpeg failed on the missing audio, so the next connection [was opened without any](bug-selected-audio-missing-blocks-video.md).

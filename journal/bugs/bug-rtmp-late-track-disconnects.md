@@ -1,5 +1,7 @@
 # An RTMP sender with a late track was disconnected endlessly
 
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
+
 - **Found by:** The independent test of ingest.
 - **Symptom:** Tracks that started 500 ms apart gave no usable video.
 - **Cause:** ffmpeg's FLV demuxer knows only the tracks that its 200 ms probe has seen.

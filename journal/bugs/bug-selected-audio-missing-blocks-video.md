@@ -1,5 +1,7 @@
 # Unusable audio blocked all video
 
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
+
 - **Found by:** The independent test of clients.
 - **Symptom:** An absent `--audio-track` or channel, or a codec without a decoder, failed every connection.
 - **Cause:** One ffmpeg decodes both tracks.

@@ -1,4 +1,6 @@
-# MPEG-PS reconnects at a very low bitrate (open)
+# MPEG-PS reconnects at a very low bitrate
+
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
 
 - **Found by:** `TransportTest`.
 - **Symptom:** With about 20 kbit/s of video, `publish` reports an added audio track and reconnects.

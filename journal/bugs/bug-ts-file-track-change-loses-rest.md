@@ -1,5 +1,7 @@
 # An MPEG-TS recording lost its rest after a change of tracks
 
+**Superseded:** [Only the decoder restarts now](../decoder-restarts.md), which replaces the fix below and closes its open cases. `TrackChangeTest` tests that.
+
 - **Found by:** The independent test of clients.
 - **Symptom:** After a new audio codec or new PIDs, half of an upload or a file was silent or absent, with 201 or exit code 0.
 - **Cause:** `TrackMonitor` judged only live sources.

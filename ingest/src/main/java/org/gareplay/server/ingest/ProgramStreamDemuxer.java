@@ -42,6 +42,11 @@ final class ProgramStreamDemuxer implements Demuxer {
     private long lastPacketNumber;
     private long startUs = DecoderLog.NO_TIMESTAMP;
     private int packetCount;
+
+    /** The values of {@code clockJumpCount} at the latest packet and at the latest splice. */
+    private int seenJumpCount;
+
+    private int spliceNumber;
     private @Nullable MpegCodec codec;
 
     Stream(int id, boolean video, long firstPacketNumber) {
@@ -56,6 +61,8 @@ final class ProgramStreamDemuxer implements Demuxer {
   private final Map<Integer, Integer> declaredTypesById = new HashMap<>();
   private int audioBound = Integer.MAX_VALUE;
   private long packetNumber;
+  private long clockUs;
+  private int clockJumpCount;
 
   ProgramStreamDemuxer(Input input) {
     this.input = input;
@@ -78,6 +85,8 @@ final class ProgramStreamDemuxer implements Demuxer {
       int streamId = startCode >> 8 == 1 ? startCode & 0xff : 0;
       if (streamId == END_CODE) {
         streams.clear();
+      } else if (streamId == PACK) {
+        readClock(stream);
       } else if (streamId > PACK) {
         int length = stream.readUnsignedShort();
         ByteBuffer packet = ByteBuffer.allocate(PesHeader.PREFIX_BYTES + length);
@@ -138,6 +147,18 @@ final class ProgramStreamDemuxer implements Demuxer {
         .array();
   }
 
+  /** Peeks at a pack's system clock reference, whose fields are 2 bits further left in MPEG-2. */
+  private void readClock(DataInputStream stream) throws IOException {
+    stream.mark(Long.BYTES);
+    long fields = stream.readLong();
+    stream.reset();
+    fields >>>= fields >>> 62 == 1 ? 27 : 25;
+    long ticks = (fields >> 32 & 7) << 30 | (fields >> 16 & 0x7fff) << 15 | (fields & 0x7fff);
+    long stepUs = ticks * 100 / 9 - clockUs;
+    clockUs += stepUs;
+    clockJumpCount += stepUs < 0 || stepUs > Synchroniser.MAX_GAP_US ? 1 : 0;
+  }
+
   private void readPacket(int streamId, byte[] bytes, PacketSink sink) throws IOException {
     if (streamId == SYSTEM_HEADER) {
       readSystemHeader(bytes);
@@ -169,6 +190,11 @@ final class ProgramStreamDemuxer implements Demuxer {
         && (declaredType == 0 || MpegCodec.findDeclared(declaredType) != null)) {
       found = MpegCodec.findAudio(bytes, header.payloadOffset(), /* aligned= */ false);
     }
+    // A splice starts a new part, because frames span packets and few have timestamps.
+    if (stream.seenJumpCount != clockJumpCount && startsWithFrame(stream, found, bytes, header)) {
+      stream.spliceNumber = clockJumpCount;
+    }
+    stream.seenJumpCount = clockJumpCount;
     stream.codec = found == null ? stream.codec : found;
     int type = stream.codec == null ? declaredType : stream.codec.getStreamType();
     boolean awaited =
@@ -176,7 +202,7 @@ final class ProgramStreamDemuxer implements Demuxer {
     if (isSelected(stream) && !awaited) {
       sink.addPacket(
           new Packet(
-              new Track(stream.video, id, Integer.toString(type)),
+              new Track(stream.video, id, type + " " + stream.spliceNumber),
               new byte[] {(byte) type, (byte) (id < SUBSTREAM ? id : PRIVATE_STREAM)},
               bytes,
               true,
@@ -184,6 +210,17 @@ final class ProgramStreamDemuxer implements Demuxer {
               header.presentationUs(),
               found != null));
     }
+  }
+
+  /** Returns whether a decoder can start with the first byte of the packet's payload. */
+  private static boolean startsWithFrame(
+      Stream stream, @Nullable MpegCodec found, byte[] bytes, PesHeader header) {
+    int offset = header.payloadOffset();
+    if (stream.video) {
+      return found != null && ByteBuffer.wrap(bytes).getInt(offset) >>> 9 == 0;
+    }
+    int frameOffset = offset + (stream.id < SUBSTREAM ? 0 : 4);
+    return MpegCodec.findAudio(bytes, frameOffset, /* aligned= */ true) != null;
   }
 
   private Stream countPacket(int id, PesHeader header) {
