@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A spliced recording gives every frame and all its sound, or an error; a well-formed one gives no
@@ -51,6 +52,7 @@ class SplicePropertyTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
+  @ValueSource(longs = {274, 885}) // Splices of MPEG-PS within a group of packets.
   void savesEverythingOrFails(long seed) throws IOException {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Container container = Container.values()[(int) (seed % Container.values().length)];
