@@ -1,0 +1,37 @@
+# Where the time goes
+
+The main job at full size is `simulate scenarios/match-day.json --set streams.0.segment_ms=200`: 40,000 phones for 44 s, on an idle virtual machine with 32 vCPUs
+(AMD EPYC, OpenJDK 17). The threads are the "machines". Each of the 88,000 windows has serial phases and one parallel phase, and the figures are sums over all windows,
+from `wall_s_by_phase` and `parallel_phase` in `report.json`. The collector's pauses come from `-Xlog:gc`, and lie inside the phases.
+
+## Before the speed work
+
+da272c7e with the shared checksum of aggregated frames. Seeds 301, 302 and 303; the host withheld 526 vCPU-seconds during the second.
+
+| Quantity | Seed 301 | 302 | 303 |
+|---|---|---|---|
+| Wall time, s | 436 | 487 | 433 |
+| CPU time, core-seconds | 5,979 | 6,066 | 5,850 |
+| Serial phases: harness; tower; medium access; effects, s | 47; 21; 7; 45 | 53; 24; 7; 50 | 50; 21; 7; 46 |
+| Parallel phase until half; 90 %; all threads had finished, s | 201; 265; 310 | 221; 294; 346 | 193; 258; 302 |
+| Until the 90 %: computing; waiting for the window's other tasks or for a wake-up | 64 %; 36 % | 57 %; 43 % | 62 %; 38 % |
+| Time in tasks: phones; edges; origins and publisher, thread-seconds | 5,176; 285; 6 | 5,070; 345; 5 | 4,887; 294; 5 |
+| Tail after the 90 %, by the last task: phones; an edge; an origin, s | 41; 3; 1 | 48; 3; 1 | 41; 2; 1 |
+| Pauses of the collector, s; heap after the last young collection, GB | 54; 20.5 | 58; 18.3 | 51; 19.0 |
+
+Nothing is sent over a network. Disk time is part of the origins' tasks and of the harness, which writes the history.
+da272c7e itself, alternating with these runs, took 464, 445 and 466 s, and 6,879, 6,479 and 6,214 core-seconds.
+
+**The limit.** The channel alone costs about 7 core-seconds per simulated second ([channel-speed.md](channel-speed.md)), and cannot be skipped: 308 core-seconds,
+or 10 s on 32 cores. The run takes 45 times that. This limit charges the phones nothing, so it is a lower bound that no design reaches.
+
+**Why the last were last.** More work, not a slower core or a fault: in 92 % of the tail the last task is a partition of phones. Partitions near the
+few senders of a window receive all its frames, and the others none.
+
+**What follows.** Phones' tasks are 95 % of the parallel work, so each frame must touch less. But the serial phases alone take 120 s, and the target is 155 s.
+With free phones the run would still miss it, so the harness, the effects and the tower must shrink or run in parallel too. An earlier profile on 3 threads had put
+the serial phase at 2 to 3 % of the CPU time, which is true and misleading: it is 28 % of the wall time.
+
+## Single requests
+
+For a fan, the request is a segment. In the same runs it plays 357 to 389 ms after its capture ends (median), and the slowest 1 % after 942 to 1,126 ms.
