@@ -123,7 +123,7 @@ class StandaloneDashboardTest {
 
     dashboard.click("#streams button:text-is('Stop')");
     assertThat(dashboard.locator("#problems"))
-        .containsText("stream main: it is stopped, and 2 viewer(s) wait");
+        .containsText("stream Halfway line: it is stopped, and 2 viewer(s) wait");
     assertThat(dashboard.locator("#health")).hasText("Down");
     fans.forEach(fan -> assertThat(fan.locator("#replays")).not().containsText("Opening goal"));
     dashboard.click("#streams button:text-is('Resume')");
