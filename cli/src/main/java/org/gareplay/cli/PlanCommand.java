@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.gareplay.emulator.plan.Ground;
 import org.gareplay.emulator.plan.Plan;
+import org.gareplay.emulator.plan.PlannedRadio;
 import org.gareplay.emulator.plan.Planner;
 import org.gareplay.emulator.scenario.Limits;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
@@ -28,6 +30,11 @@ import picocli.CommandLine.Spec;
 final class PlanCommand implements Callable<Integer> {
   private static final List<Integer> WIDTHS_MHZ = List.of(20, 40, 80);
   private static final int MAX_TIME_LIMIT_MIN = 10_000;
+
+  enum RadioKind {
+    LINUX,
+    ANDROID
+  }
 
   @Spec private CommandSpec spec;
 
@@ -62,6 +69,25 @@ final class PlanCommand implements Callable<Integer> {
       defaultValue = "20,40,80",
       description = "Channel widths to simulate (default: ${DEFAULT-VALUE}).")
   private List<Integer> widthsMhz;
+
+  @Option(
+      names = "--radio",
+      paramLabel = "RADIO",
+      description =
+          "The phones' radio: linux (default), which is compared with android, or android.")
+  private RadioKind radioKind = RadioKind.LINUX;
+
+  @Option(
+      names = "--no-aggregation",
+      description = "Sends one frame per transmission at 40 and 80 MHz too.")
+  private boolean noAggregation;
+
+  @Option(
+      names = "--multicast-mbps",
+      paramLabel = "MBPS",
+      description =
+          "The access point's multicast rate, for the Android app (default: ${DEFAULT-VALUE}).")
+  private int multicastMbps = 12;
 
   @Option(
       names = "--sample",
@@ -131,8 +157,17 @@ final class PlanCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--widths must be among " + WIDTHS_MHZ + ", got " + widthsMhz);
     }
+    if (Rate.findAtMost(multicastMbps).getMbps() != multicastMbps) {
+      throw new IllegalArgumentException(
+          "--multicast-mbps must be 6, 9, 12, 18, 24, 36, 48 or 54, got " + multicastMbps);
+    }
+    PlannedRadio android = PlannedRadio.createAndroid(multicastMbps);
+    boolean isAndroid = radioKind == RadioKind.ANDROID;
     return new Planner.Options(
-        WIDTHS_MHZ.stream().filter(widthsMhz::contains).toList(),
+        isAndroid ? android : PlannedRadio.createLinux(!noAggregation),
+        isAndroid ? null : android,
+        // Multicast frames are 20 MHz wide on any channel.
+        isAndroid ? List.of(20) : WIDTHS_MHZ.stream().filter(widthsMhz::contains).toList(),
         sampleSize,
         durationS,
         targetMbps,

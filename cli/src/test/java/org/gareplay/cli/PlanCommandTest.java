@@ -15,11 +15,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gareplay.client.MulticastRadio;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.player.TestBrowser;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
@@ -93,6 +96,55 @@ class PlanCommandTest {
   }
 
   @Test
+  void androidApp_hasItsOwnLabelledFigures() throws IOException {
+    assertThat(
+            runCommand(
+                createSeats(),
+                "--widths=40",
+                "--duration=20",
+                "--sample=10",
+                "--no-aggregation",
+                "--multicast-mbps=6"))
+        .isZero();
+
+    assertThat(VenueFile.readFile(directory.resolve("plan/venue.json")).radio())
+        .isEqualTo(new VenueFile.Radio(40, 54, 15, false, true, true, false));
+    assertThat(readSimulatedRadio("android"))
+        .isEqualTo(MulticastRadio.createProfile(new RadioProfile(20, Rate.MBPS_6, 15)));
+    assertThat(output.toString())
+        .containsSubsequence(
+            "Linux radio, 100 Mbit/s per sector:\n40 MHz, 20 phones: mean",
+            "Android app, 100 Mbit/s per sector:\n20 MHz, 20 phones: mean",
+            "without aggregation",
+            "multicast at a fixed 6 Mbit/s");
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(directory.resolve("plan/plan.html").toUri().toString());
+      assertThat(page.innerText("#stands"))
+          .containsSubsequence("Linux radio\tAndroid app", "sector, Mbit/s\t\t100\t100");
+      assertThat(page.innerText("#assumptions")).contains("multicast at a fixed 6 Mbit/s");
+    }
+  }
+
+  @Test
+  void planForTheAndroidApp_declaresItsRadioAtOneWidth() throws IOException {
+    assertThat(
+            runCommand(
+                createSeats(),
+                "--duration=20",
+                "--sample=10",
+                "--radio=android",
+                "--target-mbps=1"))
+        .isZero();
+
+    RadioProfile expected = MulticastRadio.createProfile(new RadioProfile(20, Rate.MBPS_12, 15));
+    assertThat(VenueFile.readFile(directory.resolve("plan/venue.json")).toCapacity().radio())
+        .isEqualTo(expected);
+    assertThat(readSimulatedRadio("20mhz")).isEqualTo(expected);
+    assertThat(output.toString()).containsOnlyOnce("phones: mean").doesNotContain("40 MHz");
+  }
+
+  @Test
   void sampleOfMostSeats_givesNoTowerFigures() throws IOException {
     String seats = createSmallGround();
     assertThat(runCommand(seats, "--widths=20", "--duration=20", "--sample=10")).isZero();
@@ -154,12 +206,12 @@ class PlanCommandTest {
         .contains(
             "20 MHz was not simulated, because a wider channel misses",
             "MHz misses the target in a sample of 20 phones")
-        .containsOnlyOnce("phones: mean")
         .doesNotContain("tower peak");
+    assertThat(output.toString().split("Android app, ", 2)[0]).containsOnlyOnce("phones: mean");
     try (TestBrowser browser = new TestBrowser()) {
       Page page = browser.openPage();
       page.navigate(directory.resolve("plan/plan.html").toUri().toString());
-      assertThat(page.locator("#width option").count()).isEqualTo(1);
+      assertThat(page.locator("#width option:has-text('Linux')").count()).isEqualTo(1);
       assertThat(page.innerText("#stands")).contains("sample too small");
     }
   }
@@ -191,6 +243,7 @@ class PlanCommandTest {
           x_m,y_m,z_m/0,0,0 | --sample=9 | --sample must be
           x_m,y_m,z_m/0,0,0 | --duration=19 | --duration must be
           x_m,y_m,z_m/0,0,0 | --widths=30 | --widths must be
+          x_m,y_m,z_m/0,0,0 | --multicast-mbps=11 | --multicast-mbps must be
           x_m,y_m,z_m/0,0,0 | --target-mbps=NaN | --target-mbps must be
           """)
   void badInput_exitsWithCode2AndWritesNothing(String rows, String option, String expectedMessage)
@@ -208,6 +261,12 @@ class PlanCommandTest {
     Report report = Report.readFile(directory.resolve("plan/" + widthMhz + "mhz"));
     assertThat(Double.parseDouble(mean.group(1)))
         .isCloseTo(report.getNumber("played_mbps"), within(0.05));
+  }
+
+  private RadioProfile readSimulatedRadio(String runName) throws IOException {
+    Path plan = directory.resolve("plan");
+    String scenario = Report.readFile(plan.resolve(runName)).json().at("/run/scenario").toString();
+    return ScenarioParser.parseJson(scenario, plan, List.of()).radio().getRadioProfile();
   }
 
   private static String createSmallGround() {

@@ -93,7 +93,7 @@ public record Ground(List<List<SeatBlock>> sectors) {
   }
 
   /** Returns the venue file, with placeholders for the host names. */
-  public VenueFile createVenueFile(int widthMhz, double sectorMbps) {
+  public VenueFile createVenueFile(VenueFile.Radio radio, double sectorMbps) {
     List<VenueFile.Block> blocks = new ArrayList<>();
     int minSeatCount = Integer.MAX_VALUE;
     for (int sector = 0; sector < sectors.size(); sector++) {
@@ -106,7 +106,7 @@ public record Ground(List<List<SeatBlock>> sectors) {
     }
     return new VenueFile(
         VenueFile.VERSION,
-        new VenueFile.Radio(widthMhz, 54, 15),
+        radio,
         new VenueFile.Tower(
             EDGES_PER_SECTOR, sectorMbps, TowerSettings.getDefaultDownloaderLimit(minSeatCount)),
         createNodes("origin", 3, 7100, FAN_PORT),

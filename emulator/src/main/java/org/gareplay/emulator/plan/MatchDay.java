@@ -19,6 +19,9 @@ final class MatchDay {
    */
   static final int SETTLING_TIME_S = 4;
 
+  static final String VENUE_FILE_NAME = "venue.json";
+  static final String SEAT_FILE_NAME = "seat-positions.json";
+
   private static final String CONDITIONS =
       """
       {
@@ -37,19 +40,37 @@ final class MatchDay {
 
   private MatchDay() {}
 
+  /** Returns the content of the scenario's seat file. */
+  static String formatSeatPositions(List<SeatBlock> blocks) {
+    ArrayNode root = Json.MAPPER.createArrayNode();
+    for (SeatBlock block : blocks) {
+      ArrayNode positions = root.addArray();
+      for (Seat seat : block.seats()) {
+        positions
+            .addArray()
+            .add(SeatBlock.roundToCentimetre(seat.xM()))
+            .add(SeatBlock.roundToCentimetre(seat.yM()))
+            .add(SeatBlock.roundToCentimetre(seat.zM()));
+      }
+    }
+    return root + "\n";
+  }
+
   /** Returns a scenario with at most {@code sampleSize} phones per ordinary block. */
-  static String formatScenario(
-      List<SeatBlock> blocks, int sampleSize, int durationS, String venueFileName) {
+  static String formatScenario(List<SeatBlock> blocks, int sampleSize, int durationS) {
     ObjectNode scenario =
         (ObjectNode) Json.parseDocument(CONDITIONS.getBytes(StandardCharsets.UTF_8));
     scenario.put("duration_s", Math.min(Limits.MAX_DURATION_S, SETTLING_TIME_S + durationS));
     ObjectNode area =
-        scenario.putArray("layout").addObject().put("shape", "venue").put("file", venueFileName);
+        scenario
+            .putArray("layout")
+            .addObject()
+            .put("shape", "venue")
+            .put("file", VENUE_FILE_NAME)
+            .put("seat_file", SEAT_FILE_NAME);
     for (SeatBlock block : blocks) {
       area.withArrayProperty("phones").add(block.countPhones(sampleSize));
       area.withArrayProperty("seats").add(block.seats().size());
-      area.withArrayProperty("radius_m").add(block.radiusM());
-      area.withArrayProperty("z_m").add(block.zM());
     }
     ArrayNode events = scenario.putArray("events");
     for (int index = BLOCKS_PER_INTERFERER / 2;

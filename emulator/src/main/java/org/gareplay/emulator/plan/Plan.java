@@ -1,22 +1,19 @@
 package org.gareplay.emulator.plan;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
-import org.gareplay.emulator.report.HtmlPage;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The results of all simulated widths, and their presentation.
+ * The results of all simulated widths, and their conclusions.
  *
  * @param marginalRuns the runs that meet the target on only some seeds, with the number of those
+ * @param towerResults the runs of the tower search
+ * @param comparedResult null if there is no compared radio, or no time for it
  * @param fullTimeLimitMin the time limit with which every run would include every seat
  */
 public record Plan(
@@ -27,8 +24,13 @@ public record Plan(
     Map<Run, Long> marginalRuns,
     List<WidthResult> results,
     TowerSearch.Result tower,
+    List<WidthResult> towerResults,
+    @Nullable WidthResult comparedResult,
     int fullTimeLimitMin) {
   public static final String PAGE_FILE_NAME = "plan.html";
+
+  /** A run whose figures are reported. */
+  record Column(PlannedRadio radio, WidthResult result) {}
 
   /** Returns the width of the venue file: the one that the tower capacity was found for, if any. */
   public WidthResult getSelectedResult() {
@@ -42,10 +44,17 @@ public record Plan(
     return getSelectedResult().meetsTarget(options.targetMbps());
   }
 
-  /** Returns one line per reported width, and the conclusions. */
+  /** Returns one line per column under its radio and tower, the assumptions and the conclusions. */
   public String formatSummary() {
     List<String> lines = new ArrayList<>();
-    for (WidthResult result : listReportedResults()) {
+    for (Column column : listColumns()) {
+      WidthResult result = column.result();
+      String heading =
+          "%s, %s Mbit/s per sector:"
+              .formatted(column.radio().name(), JsonField.formatNumber(result.run().sectorMbps()));
+      if (!lines.contains(heading)) {
+        lines.add(heading);
+      }
       lines.add(
           String.format(
               Locale.ROOT,
@@ -60,66 +69,41 @@ public record Plan(
                   : "",
               result.violationCount()));
     }
+    lines.addAll(listAssumptions());
     lines.addAll(listConclusions());
     return String.join("\n", lines);
   }
 
-  void writePage(Path directory) throws IOException {
-    ObjectNode page = Json.MAPPER.createObjectNode();
-    listConclusions().forEach(page.putArray("conclusions")::add);
-    page.put("selectedWidthMhz", getSelectedResult().run().widthMhz());
-    ArrayNode resultNodes = page.putArray("results");
-    listReportedResults().forEach(result -> describeResult(result, resultNodes.addObject()));
-    ArrayNode blocks = page.putArray("blocks");
-    for (SeatBlock block : ground.listBlocks()) {
-      ArrayNode seats =
-          blocks
-              .addObject()
-              .put("stand", block.stand())
-              .put("xM", block.xM())
-              .put("yM", block.yM())
-              .put("zM", block.zM())
-              .putArray("seats");
-      for (Seat seat : block.seats()) {
-        seats
-            .addArray()
-            .add(SeatBlock.roundToCentimetre(seat.xM()))
-            .add(SeatBlock.roundToCentimetre(seat.yM()));
-      }
+  /** Returns the reported widths, the run with the recommended tower, and the compared radio. */
+  List<Column> listColumns() {
+    List<Column> columns = new ArrayList<>();
+    listReportedResults().forEach(result -> columns.add(new Column(options.radio(), result)));
+    towerResults.stream()
+        .filter(result -> result.run().widthMhz() == tower.widthMhz())
+        .filter(result -> result.run().sectorMbps() == getRecommendedSectorMbps())
+        .forEach(result -> columns.add(new Column(options.radio(), result)));
+    if (options.comparedRadio() != null && comparedResult != null) {
+      columns.add(new Column(options.comparedRadio(), comparedResult));
     }
-    HtmlPage.writePage(directory.resolve(PAGE_FILE_NAME), PAGE_FILE_NAME, page);
+    return columns;
   }
 
-  private void describeResult(WidthResult result, ObjectNode node) {
-    node.put("widthMhz", result.run().widthMhz())
-        .put("phoneCount", countPhones(result))
-        .put(
-            "towerPeakMbps",
-            ground.isSampled(result.run().sampleSize())
-                ? null
-                : Double.valueOf(result.towerPeakMbps()))
-        .put("violationCount", result.violationCount());
-    ArrayNode blockMbps = node.putArray("blockMbps");
-    result
-        .blockScores()
-        .forEach(
-            score ->
-                blockMbps.add(
-                    score.scoredCount() == 0 ? null : Double.valueOf(score.playedMbps())));
-    ArrayNode stands = node.putArray("stands");
-    describeStand(result.total(), stands);
-    result.stands().forEach(stand -> describeStand(stand, stands));
+  List<String> listAssumptions() {
+    List<String> assumptions = new ArrayList<>();
+    listColumns().stream()
+        .map(column -> column.radio().describeAssumptions())
+        .distinct()
+        .forEach(assumptions::add);
+    assumptions.add(
+        "Every phone has that radio and watches the same camera, at up to %d Mbit/s, without replays."
+            .formatted(Planner.MAX_TARGET_MBPS));
+    return assumptions;
   }
 
-  private void describeStand(WidthResult.Stand stand, ArrayNode stands) {
-    stands
-        .addObject()
-        .put("name", stand.name())
-        .put("seatCount", stand.seatCount())
-        .put("playedMbps", stand.playedMbps())
-        .put("motionShare", stand.motionShare())
-        .put("meetsTarget", stand.meetsTarget(options.targetMbps()))
-        .put("mayMeetTarget", stand.mayMeetTarget(options.targetMbps()));
+  private double getRecommendedSectorMbps() {
+    return meetsTarget()
+        ? Math.min(options.sectorMbps(), tower.sufficientMbps())
+        : tower.sufficientMbps();
   }
 
   private int countPhones(WidthResult result) {
@@ -138,7 +122,7 @@ public record Plan(
         .toList();
   }
 
-  private List<String> listConclusions() {
+  List<String> listConclusions() {
     List<String> conclusions = new ArrayList<>(List.of(describeChannel()));
     List<WidthResult> reportedResults = listReportedResults();
     options.widthsMhz().stream()
@@ -171,21 +155,33 @@ public record Plan(
                         marginalRuns.get(run),
                         seedCount))
         .forEach(conclusions::add);
+    if (options.comparedRadio() != null) {
+      conclusions.add(describeComparison(options.comparedRadio()));
+    }
     conclusions.add(describeSimulation());
     return conclusions;
+  }
+
+  private String describeComparison(PlannedRadio radio) {
+    String verdict =
+        comparedResult == null
+            ? "was not simulated, because of the time limit"
+            : describeVerdict(comparedResult) + " the target on one seed";
+    return "The conclusions above do not apply to the %s, which %s; --radio android plans for it."
+        .formatted(radio.name(), verdict);
+  }
+
+  private String describeVerdict(WidthResult result) {
+    return result.meetsTarget(options.targetMbps())
+        ? "meets"
+        : result.mayMeetTarget(options.targetMbps()) ? "is too near" : "misses";
   }
 
   private String describeUnreportedWidth(int widthMhz) {
     for (WidthResult result : results) {
       if (result.run().widthMhz() == widthMhz) {
         return "%d MHz %s the target in a sample of %d phones, which is too small for figures; --widths %d simulates that width alone."
-            .formatted(
-                widthMhz,
-                result.meetsTarget(options.targetMbps())
-                    ? "meets"
-                    : result.mayMeetTarget(options.targetMbps()) ? "is too near" : "misses",
-                countPhones(result),
-                widthMhz);
+            .formatted(widthMhz, describeVerdict(result), countPhones(result), widthMhz);
       }
     }
     return "%d MHz was not simulated, because %s the target."
@@ -250,12 +246,7 @@ public record Plan(
             && results.stream().noneMatch(result -> result.run().sampleSize() > tower.sampleSize());
     return (!limiting ? "Tower: " : "The tower is the limit, not the channel: ")
         + "%s Mbit/s per sector meets the target at %d MHz"
-            .formatted(
-                JsonField.formatNumber(
-                    meetsTarget()
-                        ? Math.min(options.sectorMbps(), tower.sufficientMbps())
-                        : tower.sufficientMbps()),
-                tower.widthMhz())
+            .formatted(JsonField.formatNumber(getRecommendedSectorMbps()), tower.widthMhz())
         + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
         + (tower.complete() ? "" : " A smaller capacity may suffice.")
         + (ground.isSampled(tower.sampleSize())

@@ -3,6 +3,7 @@ package org.gareplay.emulator.plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +34,12 @@ public final class Planner {
   /** Five heads and as many members. */
   public static final int MIN_SAMPLE_SIZE = 10;
 
-  private static final String VENUE_FILE_NAME = "venue.json";
   private static final String SCENARIO_FILE_NAME = "scenario.json";
 
   /**
    * What to simulate.
    *
+   * @param comparedRadio gets one run at 20 MHz beside those of {@code radio}, or is null
    * @param widthsMhz distinct and ascending
    * @param sampleSize the maximum number of phones per ordinary block; null for as many as time
    *     allows
@@ -47,6 +48,8 @@ public final class Planner {
    * @param timeLimitMin the duration on 8 cores
    */
   public record Options(
+      PlannedRadio radio,
+      @Nullable PlannedRadio comparedRadio,
       List<Integer> widthsMhz,
       @Nullable Integer sampleSize,
       @Nullable Integer durationS,
@@ -54,6 +57,8 @@ public final class Planner {
       double sectorMbps,
       int timeLimitMin,
       int threadCount) {}
+
+  private record Job(Run run, PlannedRadio radio, int seedCount, String directoryName) {}
 
   private final Ground ground;
   private final Options options;
@@ -64,6 +69,8 @@ public final class Planner {
 
   /** The runs that meet the target on only some seeds, with the number of those. */
   private final Map<Run, Long> marginalRuns = new ConcurrentHashMap<>();
+
+  private final List<WidthResult> towerResults = new ArrayList<>();
 
   /** Several threads call {@code progressListener}, with the completed share of the work. */
   public Planner(Ground ground, Options options, Path directory, DoubleConsumer progressListener) {
@@ -77,9 +84,25 @@ public final class Planner {
   /** Writes the venue file, the scenario, each run and the page to the directory. */
   public Plan writePlan() throws IOException, InterruptedException {
     writeVenueFile(options.widthsMhz().get(0));
+    Files.writeString(
+        directory.resolve(MatchDay.SEAT_FILE_NAME),
+        MatchDay.formatSeatPositions(ground.listBlocks()));
+    List<Job> jobs = new ArrayList<>();
+    if (options.comparedRadio() != null && budget.includesComparison()) {
+      Run run = new Run(20, options.sectorMbps(), budget.getScreeningSampleSize());
+      jobs.add(new Job(run, options.comparedRadio(), 1, "android"));
+    }
+    int comparisonCount = jobs.size();
+    if (budget.coversAllWidths()) {
+      for (int widthMhz : options.widthsMhz()) {
+        jobs.add(createJob(new Run(widthMhz, options.sectorMbps(), budget.getMaxSampleSize()), ""));
+      }
+    }
+    List<WidthResult> firstResults = simulateJobs(jobs);
+    WidthResult comparedResult = comparisonCount == 0 ? null : firstResults.get(0);
     List<WidthResult> results =
         budget.coversAllWidths()
-            ? simulateAllWidths()
+            ? firstResults.subList(comparisonCount, jobs.size())
             : new WidthSearch(options, budget, this::simulateWidth).searchWidths();
     WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
     TowerSearch.Result tower =
@@ -98,35 +121,33 @@ public final class Planner {
             Map.copyOf(marginalRuns),
             results,
             tower,
+            List.copyOf(towerResults),
+            comparedResult,
             budget.getFullTimeLimitMin());
     Run plannedRun = plan.getSelectedResult().run();
     writeVenueFile(plannedRun.widthMhz());
     Files.writeString(directory.resolve(SCENARIO_FILE_NAME), formatScenario(plannedRun));
-    plan.writePage(directory);
+    new PlanPage(plan).writePage(directory);
     return plan;
   }
 
-  /** The widths run concurrently, because each simulation has serial phases. */
-  private List<WidthResult> simulateAllWidths() throws IOException, InterruptedException {
-    List<Run> runs =
-        options.widthsMhz().stream()
-            .map(widthMhz -> new Run(widthMhz, options.sectorMbps(), budget.getMaxSampleSize()))
-            .toList();
-    runs.forEach(budget::chargeRun);
+  private Job createJob(Run run, String directorySuffix) {
+    return new Job(
+        run, options.radio(), budget.getSeedCount(), run.widthMhz() + "mhz" + directorySuffix);
+  }
+
+  /** The jobs run concurrently, because each simulation has serial phases. */
+  private List<WidthResult> simulateJobs(List<Job> jobs) throws IOException, InterruptedException {
+    jobs.forEach(job -> budget.chargeRun(job.run));
     // The wider channels carry more frames, so they get the remainder of the threads.
     return ParallelJobs.runJobs(
         options.threadCount(),
-        runs,
-        run ->
-            simulateRun(
-                run,
-                run.widthMhz() + "mhz",
-                (options.threadCount() + runs.indexOf(run)) / runs.size()));
+        jobs,
+        job -> simulateJob(job, (options.threadCount() + jobs.indexOf(job)) / jobs.size()));
   }
 
   private WidthResult simulateWidth(Run run) throws IOException, InterruptedException {
-    budget.chargeRun(run);
-    return simulateRun(run, run.widthMhz() + "mhz", options.threadCount());
+    return simulateJobs(List.of(createJob(run, ""))).get(0);
   }
 
   /** A sample has fewer top-ups than the crowd, so it would understate the capacity. */
@@ -134,61 +155,53 @@ public final class Planner {
     if (ground.isSampled(run.sampleSize()) || !budget.canAfford(run)) {
       return null;
     }
-    budget.chargeRun(run);
-    String name = run.widthMhz() + "mhz-" + JsonField.formatNumber(run.sectorMbps()) + "mbps";
-    return simulateRun(run, name, options.threadCount());
+    String suffix = "-" + JsonField.formatNumber(run.sectorMbps()) + "mbps";
+    WidthResult result = simulateJobs(List.of(createJob(run, suffix))).get(0);
+    towerResults.add(result);
+    return result;
   }
 
   private void writeVenueFile(int widthMhz) throws IOException {
     ground
-        .createVenueFile(widthMhz, options.sectorMbps())
-        .writeFile(directory.resolve(VENUE_FILE_NAME));
+        .createVenueFile(options.radio().createVenueRadio(widthMhz), options.sectorMbps())
+        .writeFile(directory.resolve(MatchDay.VENUE_FILE_NAME));
   }
 
   private String formatScenario(Run run) {
-    return MatchDay.formatScenario(
-        ground.listBlocks(), run.sampleSize(), budget.getDurationS(), VENUE_FILE_NAME);
+    return MatchDay.formatScenario(ground.listBlocks(), run.sampleSize(), budget.getDurationS());
   }
 
   /**
    * Returns the result of the first seed that misses the target, or else of seed 1, with the
    * violations of all.
    */
-  private WidthResult simulateRun(Run run, String directoryName, int threadCount)
+  private WidthResult simulateJob(Job job, int threadCount)
       throws IOException, InterruptedException {
-    int jobCount = Math.max(1, Math.min(threadCount, budget.getSeedCount()));
+    int parallelCount = Math.max(1, Math.min(threadCount, job.seedCount));
     List<WidthResult> results =
         ParallelJobs.runJobs(
-            jobCount,
-            IntStream.rangeClosed(1, budget.getSeedCount()).boxed().toList(),
-            seed ->
-                simulateSeed(
-                    run,
-                    seed,
-                    directoryName + (seed == 1 ? "" : "-seed-" + seed),
-                    threadCount / jobCount));
+            parallelCount,
+            IntStream.rangeClosed(1, job.seedCount).boxed().toList(),
+            seed -> simulateSeed(job, seed, threadCount / parallelCount));
     List<WidthResult> misses =
         results.stream().filter(result -> !result.meetsTarget(options.targetMbps())).toList();
     if (!misses.isEmpty() && misses.size() < results.size()) {
-      marginalRuns.put(run, (long) results.size() - misses.size());
+      marginalRuns.put(job.run, (long) results.size() - misses.size());
     }
     return (misses.isEmpty() ? results : misses)
         .get(0)
         .withViolationCount(results.stream().mapToLong(WidthResult::violationCount).sum());
   }
 
-  private WidthResult simulateSeed(Run run, int seed, String directoryName, int threadCount)
-      throws IOException {
-    Scenario scenario =
-        ScenarioParser.parseJson(
-            formatScenario(run),
-            directory,
-            List.of(
-                "seed=" + seed,
-                "radio.width_mhz=" + run.widthMhz(),
-                "tower.sector_mbps=" + run.sectorMbps()));
+  private WidthResult simulateSeed(Job job, int seed, int threadCount) throws IOException {
+    Run run = job.run;
+    List<String> assignments = new ArrayList<>(job.radio.listAssignments(run.widthMhz()));
+    assignments.add("seed=" + seed);
+    assignments.add("tower.sector_mbps=" + run.sectorMbps());
+    Scenario scenario = ScenarioParser.parseJson(formatScenario(run), directory, assignments);
+    String directoryName = job.directoryName + (seed == 1 ? "" : "-seed-" + seed);
     Path runDirectory = directory.resolve(directoryName);
-    long seedCost = budget.getCost(run.sampleSize()) / budget.getSeedCount();
+    long seedCost = budget.getCost(run.sampleSize()) / job.seedCount;
     Report report =
         Simulation.runSimulation(
             scenario,

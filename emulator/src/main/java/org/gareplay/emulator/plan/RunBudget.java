@@ -20,6 +20,7 @@ final class RunBudget {
 
   private final Ground ground;
   private final int widthCount;
+  private final int comparedRadioCount;
   private final int fullSampleSize;
   private final int minSampleSize;
   private final int maxSampleSize;
@@ -31,6 +32,7 @@ final class RunBudget {
   RunBudget(Ground ground, Planner.Options options) {
     this.ground = ground;
     widthCount = options.widthsMhz().size();
+    comparedRadioCount = options.comparedRadio() == null ? 0 : 1;
     limit = options.timeLimitMin() * PHONE_SECONDS_PER_MINUTE;
     fullSampleSize =
         ground.listBlocks().stream().mapToInt(block -> block.seats().size()).max().orElseThrow();
@@ -73,13 +75,25 @@ final class RunBudget {
   boolean coversAllWidths() {
     return ground.isRepresentative(maxSampleSize)
         && (minSampleSize == maxSampleSize
-            || (widthCount + TowerSearch.RUN_COUNT) * getCost(maxSampleSize) <= limit);
+            || (widthCount + comparedRadioCount + TowerSearch.RUN_COUNT) * getCost(maxSampleSize)
+                <= limit);
   }
 
-  /** Returns the largest size at which the bisection of the widths leaves time for a full run. */
+  /**
+   * Returns whether the compared radio gets a run. It must leave time to screen the widths, and for
+   * a run that is large enough to report.
+   */
+  boolean includesComparison() {
+    int reportedSize = findLargestSize(maxSampleSize, size -> !ground.isRepresentative(size - 1));
+    return comparedRadioCount > 0
+        && widthCount * getCost(minSampleSize) + getCost(reportedSize) <= limit;
+  }
+
+  /** Returns the largest size at which screenings and the comparison leave time for a full run. */
   int getScreeningSampleSize() {
+    int runCount = widthCount - 1 + (includesComparison() ? 1 : 0);
     return findLargestSize(
-        maxSampleSize, size -> (widthCount - 1) * getCost(size) + getCost(maxSampleSize) <= limit);
+        maxSampleSize, size -> runCount * getCost(size) + getCost(maxSampleSize) <= limit);
   }
 
   /** Returns the largest size at which {@code runCount} more runs fit, or else the minimum. */
@@ -101,6 +115,7 @@ final class RunBudget {
         ground.isRepresentative(maxSampleSize)
             ? widthCount + (ground.isSampled(maxSampleSize) ? 0 : TowerSearch.RUN_COUNT)
             : Math.min(2, widthCount);
+    runCount += includesComparison() ? 1 : 0;
     return Math.max(spentCost, Math.min(limit, runCount * getCost(maxSampleSize)));
   }
 
@@ -120,7 +135,7 @@ final class RunBudget {
 
   /** If no width meets the target, each may need another run with the largest tower. */
   private int getMaxRunCount() {
-    return 2 * widthCount + TowerSearch.RUN_COUNT;
+    return 2 * widthCount + comparedRadioCount + TowerSearch.RUN_COUNT;
   }
 
   /** Seats come before duration: a sample misleads more than a short run does. */

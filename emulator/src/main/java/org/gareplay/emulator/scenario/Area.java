@@ -1,6 +1,9 @@
 package org.gareplay.emulator.scenario;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.gareplay.server.transport.VenueFile;
@@ -19,6 +22,16 @@ public sealed interface Area {
 
   /** Returns a position that is uniformly distributed over the area of {@code cell}. */
   Point drawPosition(int cell, RandomGenerator random);
+
+  /** Returns the position of each phone of {@code cell}. */
+  default List<Position> drawPositions(int cell, RandomGenerator random) {
+    List<Position> positions = new ArrayList<>();
+    for (int index = 0; index < getPhoneCount(cell); index++) {
+      Point point = drawPosition(cell, random);
+      positions.add(new Position(point.xM(), point.yM(), getHeightM(cell)));
+    }
+    return positions;
+  }
 
   default int getPhoneCount(int cell) {
     return phoneCounts().get(cell % phoneCounts().size());
@@ -131,14 +144,29 @@ public sealed interface Area {
     }
   }
 
-  /** One circular cell around each block of a venue file. Each list repeats if it is shorter. */
+  /**
+   * One cell per block of a venue file. The lists of numbers repeat if they are shorter.
+   *
+   * @param seatPositions the seats of each block; if empty, each cell is a disc
+   */
   record Blocks(
       VenueFile file,
       List<Double> radiiM,
       List<Integer> phoneCounts,
       List<Integer> seatCounts,
-      List<Double> heightsM)
+      List<Double> heightsM,
+      List<List<Position>> seatPositions)
       implements Area {
+    @Override
+    public List<Position> drawPositions(int cell, RandomGenerator random) {
+      if (seatPositions.isEmpty()) {
+        return Area.super.drawPositions(cell, random);
+      }
+      List<Position> positions = new ArrayList<>(seatPositions.get(cell));
+      Collections.shuffle(positions, new Random(random.nextLong()));
+      return positions.subList(0, getPhoneCount(cell));
+    }
+
     @Override
     public int getSeatCount(int cell) {
       return seatCounts.get(cell % seatCounts.size());

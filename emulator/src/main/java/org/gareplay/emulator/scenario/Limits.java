@@ -5,6 +5,7 @@ public final class Limits {
   public static final int MAX_PHONE_COUNT = 100_000;
   public static final int MAX_DURATION_S = 86_400;
   static final int MAX_FILE_BYTES = 1 << 20;
+  static final int MAX_SEAT_FILE_BYTES = 32 << 20;
   static final int MAX_CLUSTER_PHONE_COUNT = 1000;
   static final int MAX_WALL_COUNT = 1000;
   static final int MAX_CLIP_COUNT = 5000;

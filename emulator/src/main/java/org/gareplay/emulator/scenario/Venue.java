@@ -55,10 +55,8 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
             new Cluster(
                 phones.size(), area.getPhoneCount(cell), area.getSeatCount(cell), sector, centre));
         RandomGenerator random = scenario.createRandom("positions", cluster);
-        for (int index = 0; index < area.getPhoneCount(cell); index++) {
-          Point position = area.drawPosition(cell, random);
-          phones.add(
-              new Seat(position.xM(), position.yM(), area.getHeightM(cell), cluster, sector));
+        for (Position position : area.drawPositions(cell, random)) {
+          phones.add(new Seat(position.xM(), position.yM(), position.zM(), cluster, sector));
         }
       }
     }

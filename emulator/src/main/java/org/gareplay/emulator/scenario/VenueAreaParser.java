@@ -20,17 +20,26 @@ final class VenueAreaParser {
   private VenueAreaParser() {}
 
   static Area.Blocks readArea(JsonField area, Path directory, List<Integer> phoneCounts) {
-    area.rejectUnknownKeys("shape file radius_m phones seats z_m");
+    area.rejectUnknownKeys("shape file seat_file radius_m phones seats z_m");
     JsonField seats = area.getMember("seats");
+    VenueFile file = readVenueFile(area.getMember("file"), directory);
+    JsonField seatFile = area.getMember("seat_file");
+    if (seatFile.isPresent()
+        && (area.getMember("radius_m").isPresent() || area.getMember("z_m").isPresent())) {
+      throw seatFile.createError("cannot be combined with radius_m or z_m");
+    }
     Area.Blocks blocks =
         new Area.Blocks(
-            readVenueFile(area.getMember("file"), directory),
+            file,
             readValues(area.getMember("radius_m", DEFAULT_RADIUS_M), Fields::readLengthM),
             phoneCounts,
             seats.isPresent()
                 ? readValues(seats, field -> field.getInt(0, Limits.MAX_PHONE_COUNT))
                 : phoneCounts,
-            readValues(area.getMember("z_m", 0), Fields::readCoordinateM));
+            readValues(area.getMember("z_m", 0), Fields::readCoordinateM),
+            seatFile.isPresent()
+                ? readSeatFile(seatFile, directory, file.blocks().size())
+                : List.of());
     int headCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
     for (int block = 0; block < blocks.getCellCount(); block++) {
       int phoneCount = blocks.getPhoneCount(block);
@@ -39,6 +48,11 @@ final class VenueAreaParser {
         throw seats.createError(
             "block %d has %d phones for %d seats; expected one per seat, or a sample of more than %d"
                 .formatted(block, phoneCount, seatCount, headCount));
+      }
+      if (seatFile.isPresent() && blocks.seatPositions().get(block).size() < phoneCount) {
+        throw seatFile.createError(
+            "block %d has %d positions for %d phones"
+                .formatted(block, blocks.seatPositions().get(block).size(), phoneCount));
       }
     }
     return blocks;
@@ -93,6 +107,28 @@ final class VenueAreaParser {
     } catch (IllegalArgumentException e) {
       throw field.createError(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Reads a JSON list that has, for each block, a list of {@code [x, y, z]}. */
+  private static List<List<Position>> readSeatFile(
+      JsonField field, Path directory, int blockCount) {
+    String name = field.getString();
+    try {
+      return new JsonField(name, Json.readFile(directory.resolve(name), Limits.MAX_SEAT_FILE_BYTES))
+          .getList(
+              blockCount,
+              blockCount,
+              block -> block.getList(0, Limits.MAX_PHONE_COUNT, VenueAreaParser::readPosition));
+    } catch (IOException e) {
+      throw field.createTypeError("a readable seat file in " + directory);
+    } catch (IllegalArgumentException e) {
+      throw field.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Position readPosition(JsonField field) {
+    List<Double> coordinatesM = field.getList(3, 3, Fields::readCoordinateM);
+    return new Position(coordinatesM.get(0), coordinatesM.get(1), coordinatesM.get(2));
   }
 
   private static <T> List<T> readValues(JsonField field, Function<JsonField, T> reader) {

@@ -68,6 +68,9 @@ function formatStand(score) {
 }
 
 data.conclusions.forEach((text) => appendElement(getElement("conclusions"), "li", text));
+data.assumptions.forEach((text) => appendElement(getElement("assumptions"), "li", text));
+appendRow("Radio", ["", ...data.results.map(({ radio }) => radio)]);
+appendRow("Tower capacity per sector, Mbit/s", ["", ...data.results.map(({ sectorMbps }) => sectorMbps)]);
 appendRow("Stand", ["Seats", ...data.results.map(({ widthMhz }) => `${widthMhz} MHz`)]);
 data.results[0].stands.forEach(({ name, seatCount }, index) => {
   const scores = data.results.map(({ stands }) => stands[index]);
@@ -80,8 +83,8 @@ data.results[0].stands.forEach(({ name, seatCount }, index) => {
 appendRow("Simulated phones", ["", ...data.results.map(({ phoneCount }) => phoneCount)]);
 appendRow("Tower traffic in the busiest second, Mbit/s", ["", ...data.results.map(({ towerPeakMbps }) => towerPeakMbps?.toFixed(1) ?? "sample too small")]);
 appendRow("Promise violations", ["", ...data.results.map(({ violationCount }) => violationCount)]);
-for (const { widthMhz } of data.results) {
-  appendElement(getElement("width"), "option", `${widthMhz} MHz`).selected = widthMhz === data.selectedWidthMhz;
+for (const { radio, widthMhz, sectorMbps, selected } of data.results) {
+  appendElement(getElement("width"), "option", `${radio}, ${widthMhz} MHz, ${sectorMbps} Mbit/s per sector`).selected = selected;
 }
 appendLegend(getElement("seats"), [...BANDS, UNSCORED]);
 getElement("seats").addEventListener("change", drawMap);

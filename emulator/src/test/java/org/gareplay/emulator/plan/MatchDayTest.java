@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +45,20 @@ class MatchDayTest {
     assertThat(scenario.drawVenue().clusters())
         .extracting(Venue.Cluster::phoneCount)
         .containsExactly(10, 70);
+  }
+
+  @Test
+  void thinBlock_keepsItsShapeAndSlope() throws IOException {
+    List<Seat> seats = new ArrayList<>();
+    for (int index = 0; index < 120; index++) {
+      int row = index % 2;
+      seats.add(new Seat(0.75 * (index - row), row, 0.5 * row, "", ""));
+    }
+    Scenario scenario = createSample(List.of(SeatBlock.createBlock(seats, "A")));
+
+    assertThat(scenario.drawVenue().phones())
+        .map(phone -> new Seat(phone.xM(), phone.yM(), phone.zM(), "", ""))
+        .containsExactlyInAnyOrderElementsOf(seats);
   }
 
   @Test
@@ -152,14 +168,30 @@ class MatchDayTest {
     }
   }
 
+  /** Returns 100 seats that cover a disc evenly, along Fermat's spiral. */
   private static SeatBlock createBlock(double xM, double radiusM) {
-    return new SeatBlock(
-        Collections.nCopies(100, new Seat(xM, 0, 0, "", "")), "A", xM, 0, 0, radiusM);
+    List<Seat> seats = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      double distanceM = radiusM * Math.sqrt((index + 0.5) / 100);
+      double angle = index * Math.PI * (3 - Math.sqrt(5));
+      seats.add(
+          new Seat(
+              xM + distanceM * StrictMath.cos(angle),
+              distanceM * StrictMath.sin(angle),
+              0,
+              "",
+              ""));
+    }
+    return new SeatBlock(seats, "A", xM, 0, 0, radiusM);
   }
 
   private Scenario createSample(List<SeatBlock> blocks, String... assignments) throws IOException {
-    new Ground(List.of(blocks)).createVenueFile(20, 100).writeFile(directory.resolve("venue.json"));
+    new Ground(List.of(blocks))
+        .createVenueFile(new VenueFile.Radio(20, 54, 15), 100)
+        .writeFile(directory.resolve(MatchDay.VENUE_FILE_NAME));
+    Files.writeString(
+        directory.resolve(MatchDay.SEAT_FILE_NAME), MatchDay.formatSeatPositions(blocks));
     return ScenarioParser.parseJson(
-        MatchDay.formatScenario(blocks, 10, 20, "venue.json"), directory, List.of(assignments));
+        MatchDay.formatScenario(blocks, 10, 20), directory, List.of(assignments));
   }
 }

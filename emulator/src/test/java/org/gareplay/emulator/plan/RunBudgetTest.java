@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunBudgetTest {
   private static final SeatBlock BLOCK =
@@ -27,6 +29,21 @@ class RunBudgetTest {
     budget.chargeRun(new Run(40, 100, sampleSize));
     budget.chargeRun(new Run(20, 100, sampleSize));
     assertThat(budget.findAffordableSampleSize(1)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, true", "200, true", "300, true", "400, false", "1000, false"})
+  void comparison_runsOnlyIfHalfOfTheSeatsStillFit(int blockCount, boolean expected) {
+    RunBudget budget = createBudget(blockCount, 10);
+    assertThat(budget.includesComparison()).isEqualTo(expected);
+    assertThat(createBudget(blockCount, budget.getFullTimeLimitMin()).includesComparison())
+        .isTrue();
+    if (expected) {
+      for (int count = 0; count < 3; count++) {
+        budget.chargeRun(new Run(20, 100, budget.getScreeningSampleSize()));
+      }
+      assertThat(budget.canAfford(new Run(20, 100, 50))).isTrue();
+    }
   }
 
   @Test
@@ -53,7 +70,16 @@ class RunBudgetTest {
   }
 
   static Planner.Options createOptions(int timeLimitMin) {
-    return new Planner.Options(List.of(20, 40, 80), null, null, 2, 100, timeLimitMin, 1);
+    return new Planner.Options(
+        PlannedRadio.createLinux(true),
+        PlannedRadio.createAndroid(12),
+        List.of(20, 40, 80),
+        null,
+        null,
+        2,
+        100,
+        timeLimitMin,
+        1);
   }
 
   static RunBudget createBudget(int blockCount, int timeLimitMin) {

@@ -49,6 +49,9 @@ class WidthSearchTest {
   private Run selectRun(int blockCount, Predicate<Run> meetsTarget)
       throws IOException, InterruptedException {
     RunBudget budget = RunBudgetTest.createBudget(blockCount, 10);
+    if (budget.includesComparison()) {
+      budget.chargeRun(new Run(20, 100, budget.getScreeningSampleSize()));
+    }
     WidthSearch.Simulator simulator =
         run -> {
           runs.add(run);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -55,10 +56,46 @@ class VenueLayoutTest {
   }
 
   @Test
+  void seatFile_putsEachPhoneOnItsOwnSeat() throws IOException {
+    Files.writeString(
+        directory.resolve("seats.json"), "[[[0,1,2],[40,1,3],[80,1,4]], [[9,5,0]], []]");
+    Venue venue =
+        parseScenario("layout.0.seat_file=seats.json", "layout.0.phones=[3,1,0]").drawVenue();
+
+    assertThat(venue.phones())
+        .containsExactlyInAnyOrder(
+            new Venue.Seat(0, 1, 2, 0, 2),
+            new Venue.Seat(40, 1, 3, 0, 2),
+            new Venue.Seat(80, 1, 4, 0, 2),
+            new Venue.Seat(9, 5, 0, 1, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [[],[],[]]      | seed=1 | block 0 has 0 positions for 6 phones
+          [[],[]]         | seed=1 | seats.json: expected a list
+          [[[0,1]],[],[]] | seed=1 | seats.json.0.0: expected a list
+          [[],[],[]]      | layout.0.z_m=1 | cannot be combined
+          [[],[],[]]      | layout.0.seat_file=missing.json | expected a readable seat file
+          """)
+  void badSeatFile_namesTheProblem(String content, String assignment, String expectedMessage)
+      throws IOException {
+    Files.writeString(directory.resolve("seats.json"), content);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseScenario("layout.0.seat_file=seats.json", assignment))
+        .withMessageContainingAll("layout.0.seat_file", expectedMessage);
+  }
+
+  @Test
   void scenarioSettings_overrideThoseOfTheVenueFile() {
     Scenario scenario = parseScenario("radio.max_power_dbm=7");
     assertThat(scenario.radio().widthMhz()).isEqualTo(40);
     assertThat(scenario.radio().powerControl()).isFalse();
+    assertThat(scenario.radio().aggregation()).isFalse();
     assertThat(scenario.radio().getRadioProfile().limitRate(Rate.MBPS_6)).isEqualTo(Rate.MBPS_24);
     assertThat(scenario.radio().maxPowerDbm()).isEqualTo(7);
     assertThat(scenario.tower().sectorMbps()).isEqualTo(60);
