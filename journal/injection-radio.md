@@ -32,7 +32,7 @@ The radio contract passed in all three variants below. Only an independent decod
 | VHT (802.11ac) | Seven combinations of width, index and streams all left as 6 Mbit/s 802.11a. The cause was not found. |
 | **MCS (802.11n)** | Right at 20 and 40 MHz |
 
-So every frame uses MCS, and 80 MHz is refused. The same modulation is 8 % faster in 802.11n, and its preamble is 16 µs longer. Frames cannot be aggregated: by calculation, two full frames at 40 MHz take 10 % longer than the emulator's at the 18 Mbit/s modulation, and 37 % longer at 54.
+So the first version used MCS for every frame, and refused 80 MHz; [long frames](long-frames.md) later made VHT work. The same modulation is 8 % faster in 802.11n, and its preamble is 16 µs longer. It did not aggregate frames: by calculation, two full frames at 40 MHz take 10 % longer than the emulator's at the 18 Mbit/s modulation, and 37 % longer at 54.
 
 `iw dev wlan0 set txpower` succeeded on a monitor interface and left the reported power at 23 dBm; the phones' new contradiction message revealed that. `iw phy` followed by a channel change works.
 
