@@ -105,6 +105,7 @@ class OriginCampaignTest {
       cluster.advanceMs(12_000);
       if (disksFail) {
         diskFaults.rebootAndCheckDisks();
+        uploads.readFilesOfFirstReplica();
       }
       cluster.assertConverged();
       assertThat(cluster.edge.clipEntries.values())

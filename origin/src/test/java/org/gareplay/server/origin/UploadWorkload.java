@@ -70,6 +70,14 @@ final class UploadWorkload {
                 }));
   }
 
+  /** Only a read reveals the file that {@link DiskFaults} has made unreadable, and repairs it. */
+  void readFilesOfFirstReplica() {
+    var recordings = cluster.getOrigin(0).getMatch().getRecordings();
+    for (int phoneId : storedBytesByPhoneId.keySet()) {
+      recordings.readPiece(recordings.getRecording(getName(phoneId), UploadChange.RECORDING_ID), 0);
+    }
+  }
+
   void assertNothingIsLost() {
     for (int id = 0; id < 3; id++) {
       MatchState match = cluster.getOrigin(id).getMatch();
