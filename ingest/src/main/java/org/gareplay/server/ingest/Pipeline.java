@@ -301,7 +301,7 @@ final class Pipeline implements AutoCloseable {
 
   /** A later part of a recording may have fragments even if the first has none. */
   private boolean mayHaveFragmentedAudio() {
-    return parts.isRecording() || (input.live() && decoder.getSource().mp4() && decoder.hasAudio());
+    return parts.isRecording() || (fragments != null && decoder.hasAudio());
   }
 
   private boolean isUntimed() {
