@@ -55,7 +55,7 @@ class SplicePropertyTest {
   @ValueSource(longs = {274, 885}) // Splices of MPEG-PS within a group of packets.
   void savesEverythingOrFails(long seed) throws IOException {
     Random random = new Random(new SplittableRandom(seed).nextLong());
-    Container container = Container.values()[(int) (seed % Container.values().length)];
+    Container container = List.of(Container.values()).get((int) (seed % Container.values().length));
     SplicedSource source = new SplicedSource(container, random, directory);
     boolean remote = random.nextInt(4) < (container.isSegmented() ? 3 : 1);
     boolean uploaded = !remote && container.isUploadable() && random.nextBoolean();

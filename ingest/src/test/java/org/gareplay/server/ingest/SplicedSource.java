@@ -36,6 +36,7 @@ final class SplicedSource {
   private static final List<String> TS_AUDIO = List.of("aac", "mp2", "ac3");
 
   /** How the pieces are joined. Most are files, one after the other. */
+  @SuppressWarnings("ImmutableEnumChecker") // List.of gives immutable lists.
   enum Container {
     MPEG_TS("mpegts", TS_VIDEO, TS_AUDIO),
     MPEG_PS("vob", List.of(MPEG2, H264), List.of("mp2", "ac3")),
