@@ -34,13 +34,13 @@ Two independent mechanisms, so that a gap in the first is an error and not a los
 - A part whose timestamps overlapped the previous one's by under 100 ms lost its first frames as jitter.
 - After a change of the sample rate, ffmpeg 5.1 scales one frame's timestamp by the ratio of the rates. That frame held back 2.5 s of sound.
 - A restart of timestamps at a change of the audio track lost all later video.
+- In MPEG-PS, a change of one track cost a frame of video or 120 ms of sound.
 - Truncated MPEG-PS, and an HLS segment that lacks only its last frame, passed the check.
 
 Still open, below the check's tolerance:
 
 - A change of size within one track costs the one or two pictures that the decoder and the deinterlacer hold, and with a jump of timestamps up to 100 ms of sound. The test allows exactly these.
   `-reinit_filter 0` would need deinterlacing after scaling, and was not tried.
-- In MPEG-PS, a change of one track can cost a frame of video or 120 ms of sound (seeds 274 and 885).
 
 ## Cost
 
