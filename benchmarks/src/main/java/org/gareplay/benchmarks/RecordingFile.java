@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.radio.EncodedFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,8 @@ final class RecordingFile {
       output.writeInt(number);
     } else if (value instanceof Float number) {
       output.writeFloat(number);
+    } else if (value instanceof EncodedFrame frame) {
+      writeValue(output, frame.getBytes(), objectIndices);
     } else if (value instanceof byte[] bytes) {
       output.writeInt(bytes.length);
       output.write(bytes);
@@ -118,6 +121,8 @@ final class RecordingFile {
       return input.getInt();
     } else if (type == float.class) {
       return input.getFloat();
+    } else if (type == EncodedFrame.class) {
+      return new EncodedFrame(readBytes());
     } else if (type == byte[].class) {
       return readBytes();
     }

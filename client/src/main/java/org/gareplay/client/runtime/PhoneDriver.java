@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.radio.EncodedFrame;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,7 @@ public final class PhoneDriver implements AutoCloseable {
   private void handleFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
     long receivedAtUs = Math.min(readClockUs(), device.clock().applyAsLong(receivedAtNs));
     monitor.onFrame(nowUs - receivedAtUs);
-    node.onRadioFrame(nowUs, receivedAtUs, frame, rssiDbm);
+    node.onRadioFrame(nowUs, receivedAtUs, new EncodedFrame(frame), rssiDbm);
   }
 
   /** Tower messages overtake frames: they time round trips and appoint heads. */

@@ -13,6 +13,7 @@ import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.phone.PlayedSegment;
 import org.gareplay.protocol.phone.RenditionListener;
+import org.gareplay.protocol.radio.EncodedFrame;
 import org.gareplay.protocol.record.ClipEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -90,13 +91,13 @@ public final class EmulatedPhone implements PhoneNode {
 
   @Override
   public void onRadioFrame(long nowUs, byte[] frame, float rssiDbm) {
-    onRadioFrame(nowUs, nowUs, frame, rssiDbm);
+    onRadioFrame(nowUs, nowUs, new EncodedFrame(frame), rssiDbm);
   }
 
   @Override
-  public void onRadioFrame(long nowUs, long receivedAtUs, byte[] frame, float rssiDbm) {
+  public void onRadioFrame(long nowUs, long receivedAtUs, EncodedFrame frame, float rssiDbm) {
     if (host.adversary != null) {
-      host.adversary.onRadioFrame(frame);
+      host.adversary.onRadioFrame(frame.getBytes());
     }
     long localUs = readClock(nowUs);
     node.onRadioFrame(localUs, localUs - (nowUs - receivedAtUs), frame, rssiDbm);

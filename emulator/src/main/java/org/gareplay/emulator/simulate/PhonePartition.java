@@ -77,7 +77,7 @@ final class PhonePartition extends WindowTask implements FrameSink {
   public void onFrame(int receiver, long timeUs, Frame frame, float rssiDbm) {
     deliverTowerMessages(timeUs);
     TransmissionTrace.countReception(frame);
-    getPhone(receiver).receiveFrame(timeUs, frame.payload(), rssiDbm);
+    getPhone(receiver).receiveFrame(timeUs, FrameAttachment.getEncodedFrame(frame), rssiDbm);
   }
 
   private void deliverTowerMessages(long beforeUs) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the frames that are queued within a time range, and how many phones decode each. */
 final class TransmissionTrace {
-  /** The attachment of a traced frame. */
-  private static final class Entry {
+  /** The row of a traced frame. */
+  static final class Entry {
     final AtomicInteger receiverCount = new AtomicInteger();
     String columns = "";
   }
@@ -33,19 +33,21 @@ final class TransmissionTrace {
     toUs = rangeS == null ? 0 : Math.round(rangeS.max() * 1e6);
   }
 
-  @Nullable Object createAttachment(long nowUs) {
+  @Nullable Entry createEntry(long nowUs) {
     return nowUs >= fromUs && nowUs < toUs ? new Entry() : null;
   }
 
   /** Counts one reception. Any thread may call it. */
   static void countReception(Frame frame) {
-    if (frame.attachment() instanceof Entry entry) {
+    Entry entry = FrameAttachment.findTraceEntry(frame);
+    if (entry != null) {
       entry.receiverCount.incrementAndGet();
     }
   }
 
   void onTransmit(int sender, long startUs, Frame frame) {
-    if (frame.attachment() instanceof Entry entry) {
+    Entry entry = FrameAttachment.findTraceEntry(frame);
+    if (entry != null) {
       entry.columns =
           String.format(
               Locale.ROOT,

@@ -12,6 +12,7 @@ import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.radio.EncodedFrame;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.wire.Counters;
@@ -110,11 +111,11 @@ final class VirtualPhone implements PhoneHost {
     }
   }
 
-  void receiveFrame(long timeUs, byte[] frame, float rssiDbm) {
+  void receiveFrame(long timeUs, EncodedFrame frame, float rssiDbm) {
     if (process != null && !isPaused) {
       runTimers(timeUs);
       nowUs = timeUs;
-      process.onRadioFrame(timeUs, frame, rssiDbm);
+      process.onRadioFrame(timeUs, timeUs, frame, rssiDbm);
       setTimer(Math.max(timeUs, process.getNextTimerUs()));
     }
   }
@@ -145,7 +146,7 @@ final class VirtualPhone implements PhoneHost {
             controlBytes,
             rate,
             powerDbm,
-            context.trace().createAttachment(nowUs)));
+            new FrameAttachment(new EncodedFrame(frame), context.trace().createEntry(nowUs))));
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.radio.EncodedFrame;
 
 /** GaReplay, with hooks on the configuration and the inputs of phone {@link #VICTIM}. */
 public class InterceptingPlugin implements ProtocolPlugin {
@@ -58,10 +59,14 @@ public class InterceptingPlugin implements ProtocolPlugin {
             new Class<?>[] {PhoneNode.class},
             (proxy, method, arguments) -> {
               if (method.getName().equals("onRadioFrame")) {
-                interceptFrame((byte[]) arguments[2])
+                interceptFrame(((EncodedFrame) arguments[2]).getBytes())
                     .forEach(
                         frame ->
-                            victim.onRadioFrame((long) arguments[0], frame, (float) arguments[3]));
+                            victim.onRadioFrame(
+                                (long) arguments[0],
+                                (long) arguments[1],
+                                new EncodedFrame(frame),
+                                (float) arguments[3]));
                 return null;
               }
               boolean isDropped =

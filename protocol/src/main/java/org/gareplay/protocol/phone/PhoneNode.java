@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.radio.EncodedFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,8 @@ public interface PhoneNode {
   void onRadioFrame(long nowUs, byte[] frame, float rssiDbm);
 
   /** Handles a frame whose reception the radio timestamped at {@code receivedAtUs <= nowUs}. */
-  default void onRadioFrame(long nowUs, long receivedAtUs, byte[] frame, float rssiDbm) {
-    onRadioFrame(nowUs, frame, rssiDbm);
+  default void onRadioFrame(long nowUs, long receivedAtUs, EncodedFrame frame, float rssiDbm) {
+    onRadioFrame(nowUs, frame.getBytes(), rssiDbm);
   }
 
   void onTowerMessage(long nowUs, int edgeId, byte[] message);

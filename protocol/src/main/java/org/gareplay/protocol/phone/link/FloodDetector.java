@@ -13,6 +13,9 @@ public final class FloodDetector {
   private final int maxRate;
   private long halvedAtUs = Times.NEVER_US;
 
+  /** The largest value in {@link #countsBySenderId}, which saves most lookups. */
+  private int maxCount;
+
   /** Creates a detector that always finds a lasting rate above {@code maxRate} per second. */
   public FloodDetector(int maxRate) {
     this.maxRate = maxRate;
@@ -21,20 +24,22 @@ public final class FloodDetector {
   public void countRequest(long nowUs, int senderId) {
     decayCounts(nowUs);
     if (countsBySenderId.size() < MAX_SENDER_COUNT || countsBySenderId.containsKey(senderId)) {
-      countsBySenderId.merge(senderId, 1, Integer::sum);
+      maxCount = Math.max(maxCount, countsBySenderId.merge(senderId, 1, Integer::sum));
     }
   }
 
   public boolean isFlooding(long nowUs, int senderId) {
     decayCounts(nowUs);
-    return countsBySenderId.getOrDefault(senderId, 0) > maxRate;
+    return maxCount > maxRate && countsBySenderId.getOrDefault(senderId, 0) > maxRate;
   }
 
   private void decayCounts(long nowUs) {
     long periodCount = (nowUs - halvedAtUs) / HALF_LIFE_US;
     if (periodCount > 0) {
       halvedAtUs = nowUs;
-      countsBySenderId.replaceAll((id, count) -> count >> Math.min(Integer.SIZE - 1, periodCount));
+      int shift = (int) Math.min(Integer.SIZE - 1, periodCount);
+      maxCount >>= shift;
+      countsBySenderId.replaceAll((id, count) -> count >> shift);
       countsBySenderId.values().removeIf(count -> count == 0);
     }
   }

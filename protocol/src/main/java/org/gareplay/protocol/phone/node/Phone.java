@@ -43,6 +43,7 @@ import org.gareplay.protocol.phone.session.StatusReporter;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.Urgency;
+import org.gareplay.protocol.radio.EncodedFrame;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SegmentId;
@@ -275,15 +276,15 @@ public final class Phone implements PhoneNode {
 
   @Override
   public void onRadioFrame(long nowUs, byte[] bytes, float rssiDbm) {
-    onRadioFrame(nowUs, nowUs, bytes, rssiDbm);
+    onRadioFrame(nowUs, nowUs, new EncodedFrame(bytes), rssiDbm);
   }
 
   @Override
-  public void onRadioFrame(long nowUs, long receivedAtUs, byte[] bytes, float rssiDbm) {
+  public void onRadioFrame(long nowUs, long receivedAtUs, EncodedFrame encoded, float rssiDbm) {
     timer.setNowUs(nowUs);
     Frame frame;
     try {
-      frame = Frame.parseFrame(bytes);
+      frame = encoded.parseFrame();
     } catch (MalformedMessageException e) {
       counters.countDrop("frames", e);
       return;

@@ -140,8 +140,11 @@ public final class MemberRelay {
 
   /** Notes a report, and returns whether its sender keeps claiming impossible deficits. */
   public boolean detectForgery(Frame frame, FrameBody.Feedback feedback) {
-    if (feedback.deficits().stream().anyMatch(this::isImpossible)) {
-      falseRequests.countRequest(timer.getNowUs(), frame.senderId());
+    for (Deficit deficit : feedback.deficits()) {
+      if (isImpossible(deficit)) {
+        falseRequests.countRequest(timer.getNowUs(), frame.senderId());
+        break;
+      }
     }
     return falseRequests.isFlooding(timer.getNowUs(), frame.senderId());
   }
