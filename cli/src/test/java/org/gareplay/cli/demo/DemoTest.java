@@ -217,6 +217,7 @@ class DemoTest {
       assertThat(dashboard.locator("#airtime-demand")).hasText("–");
       assertThat(dashboard.locator("#head-count")).hasText("Heads: 1");
 
+      dashboard.onDialog(Dialog::accept);
       dashboard.click("#published-clips button:text-is('Withdraw')");
       assertThat(fanPage.locator(".replay")).hasCount(0);
       cameras.nth(1).locator("button:text-is('Stop')").click();
