@@ -1,5 +1,8 @@
 package org.gareplay.emulator.channel;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * state in its cache, and then steals from the other ranges. A batch ends when its tasks are done,
  * not when all threads have arrived, so a descheduled thread that holds no task delays nothing.
  */
-public final class WindowExecutor implements AutoCloseable {
+public final class WindowExecutor implements Executor, AutoCloseable {
   /** How long an idle thread spins before it parks. */
   private static final long SPIN_NS = 100_000;
 
@@ -23,6 +26,7 @@ public final class WindowExecutor implements AutoCloseable {
 
   private final int threadCount;
   private final Thread[] workers;
+  private final Queue<Runnable> backgroundJobs = new ConcurrentLinkedQueue<>();
   private volatile Batch batch;
   private volatile boolean isClosed;
 
@@ -72,6 +76,20 @@ public final class WindowExecutor implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code job} on the last worker, which takes no task meanwhile, or at once if there is no
+   * worker. A further thread would instead preempt a worker that holds a task, and delay its batch.
+   */
+  @Override
+  public void execute(Runnable job) {
+    if (workers.length == 0) {
+      job.run();
+    } else {
+      backgroundJobs.add(job);
+      LockSupport.unpark(workers[workers.length - 1]);
+    }
+  }
+
   @Override
   public void close() {
     isClosed = true;
@@ -85,7 +103,9 @@ public final class WindowExecutor implements AutoCloseable {
     long idleSinceNs = System.nanoTime();
     while (!isClosed) {
       Batch current = batch;
-      if (current == finished) {
+      if (threadIndex == workers.length && !backgroundJobs.isEmpty()) {
+        backgroundJobs.remove().run();
+      } else if (current == finished) {
         spinOrPark(idleSinceNs);
       } else {
         unparkChildren(threadIndex);

@@ -8,12 +8,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.Frame;
 import org.gareplay.emulator.channel.TransmitListener;
 import org.gareplay.emulator.history.HistoryEvent;
-import org.gareplay.emulator.history.ReorderBuffer;
+import org.gareplay.emulator.history.HistoryPipeline;
 import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.report.Report;
@@ -62,10 +63,20 @@ public final class Harness implements TransmitListener, Closeable {
   private final UsageMeter usageMeter;
   private final ClockErrorMeter clockErrorMeter;
   private final RunRecorder recorder;
-  private final ReorderBuffer history = new ReorderBuffer(this::writeEvent);
+  private final HistoryPipeline history;
 
-  /** Prepares a run. The driver receives its first call during {@code advanceTo(0)}. */
+  /** Prepares a run whose history the calling thread writes. */
   public Harness(Scenario scenario, Driver driver, Options options) throws IOException {
+    this(scenario, driver, options, Runnable::run);
+  }
+
+  /**
+   * Prepares a run. The driver receives its first call during {@code advanceTo(0)}.
+   *
+   * @param historyExecutor writes, checks and scores the history
+   */
+  public Harness(Scenario scenario, Driver driver, Options options, Executor historyExecutor) throws IOException {
+    history = new HistoryPipeline(this::writeEvent, historyExecutor);
     plugin = ProtocolPlugins.getPlugin(scenario.protocol());
     context = new RunContext(scenario, driver, options, history);
     fans = new Fans(context, cameras);
@@ -217,6 +228,7 @@ public final class Harness implements TransmitListener, Closeable {
     headMonitor.finishRun();
     cameras.values().forEach(camera -> camera.confirmCaptures(Long.MAX_VALUE));
     flushHistory(getEndUs() + 1);
+    history.awaitFlushes();
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);
     allExtras.put("stand_in_count", headMonitor.getStandInCount());
@@ -243,7 +255,9 @@ public final class Harness implements TransmitListener, Closeable {
 
   @Override
   public void close() throws IOException {
-    recorder.close();
+    try (recorder) {
+      history.awaitFlushes();
+    }
   }
 
   private void writeEvent(HistoryEvent event) {

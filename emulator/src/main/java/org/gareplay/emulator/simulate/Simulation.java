@@ -66,8 +66,8 @@ public final class Simulation {
   public static Report runSimulation(
       Scenario scenario, SimulationOptions options, ProtocolPlugin plugin) throws IOException {
     long startNs = System.nanoTime();
-    try (VirtualDriver driver = new VirtualDriver(scenario, options, plugin);
-        WindowExecutor executor = new WindowExecutor(options.threadCount())) {
+    try (WindowExecutor executor = new WindowExecutor(options.threadCount());
+        VirtualDriver driver = new VirtualDriver(scenario, options, plugin, executor)) {
       Simulation simulation = new Simulation(driver, executor, options.threadCount());
       try {
         simulation.runWindows(options.progressListener());

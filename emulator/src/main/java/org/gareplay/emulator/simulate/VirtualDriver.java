@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.content.SharedContent;
@@ -44,7 +45,7 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   private final List<PhonePartition> partitions = new ArrayList<>();
   private final BitSet payloadPhones = new BitSet();
 
-  VirtualDriver(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin)
+  VirtualDriver(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin, Executor historyExecutor)
       throws IOException {
     int phoneCount = scenario.getPhoneCount();
     int partitionSize =
@@ -62,7 +63,7 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
                 drawKeyHex(scenario, "ticket secret"),
                 drawKeyHex(scenario, "signing key"),
                 Simulation.WINDOW_US,
-                partitionSize));
+                partitionSize), historyExecutor);
     channel = harness.getChannel();
     SharedContent content = new SharedContent();
     context =
