@@ -1,5 +1,7 @@
 package org.gareplay.emulator.channel;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * state in its cache, and then steals from the other ranges. A batch ends when its tasks are done,
  * not when all threads have arrived, so a descheduled thread that holds no task delays nothing.
  */
-public final class WindowExecutor implements Executor, AutoCloseable {
+public final class WindowExecutor implements AutoCloseable {
   /** How long an idle thread spins before it parks. */
   private static final long SPIN_NS = 100_000;
 
@@ -26,7 +28,10 @@ public final class WindowExecutor implements Executor, AutoCloseable {
 
   private final int threadCount;
   private final Thread[] workers;
-  private final Queue<Runnable> backgroundJobs = new ConcurrentLinkedQueue<>();
+
+  /** By index of {@link #workers}. */
+  private final List<Queue<Runnable>> backgroundJobs = new ArrayList<>();
+
   private volatile Batch batch;
   private volatile boolean isClosed;
 
@@ -40,6 +45,7 @@ public final class WindowExecutor implements Executor, AutoCloseable {
     this.workers = new Thread[threadCount - 1];
     for (int index = 0; index < workers.length; index++) {
       int threadIndex = index + 1;
+      backgroundJobs.add(new ConcurrentLinkedQueue<>());
       workers[index] = new Thread(() -> runWorker(threadIndex), "window-worker-" + threadIndex);
       workers[index].setDaemon(true);
     }
@@ -77,17 +83,19 @@ public final class WindowExecutor implements Executor, AutoCloseable {
   }
 
   /**
-   * Runs {@code job} on the last worker, which takes no task meanwhile, or at once if there is no
-   * worker. A further thread would instead preempt a worker that holds a task, and delay its batch.
+   * Returns an executor whose jobs run on one worker, which takes no task meanwhile, or at once if
+   * there is no worker. A further thread would instead preempt a worker that holds a task, and
+   * delay its batch. Each {@code index} selects another worker, as far as there are enough.
    */
-  @Override
-  public void execute(Runnable job) {
+  public Executor getBackgroundExecutor(int index) {
     if (workers.length == 0) {
-      job.run();
-    } else {
-      backgroundJobs.add(job);
-      LockSupport.unpark(workers[workers.length - 1]);
+      return Runnable::run;
     }
+    int workerIndex = Math.floorMod(-1 - index, workers.length);
+    return job -> {
+      backgroundJobs.get(workerIndex).add(job);
+      LockSupport.unpark(workers[workerIndex]);
+    };
   }
 
   @Override
@@ -99,12 +107,13 @@ public final class WindowExecutor implements Executor, AutoCloseable {
   }
 
   private void runWorker(int threadIndex) {
+    Queue<Runnable> jobs = backgroundJobs.get(threadIndex - 1);
     Batch finished = null;
     long idleSinceNs = System.nanoTime();
     while (!isClosed) {
       Batch current = batch;
-      if (threadIndex == workers.length && !backgroundJobs.isEmpty()) {
-        backgroundJobs.remove().run();
+      if (!jobs.isEmpty()) {
+        jobs.remove().run();
       } else if (current == finished) {
         spinOrPark(idleSinceNs);
       } else {

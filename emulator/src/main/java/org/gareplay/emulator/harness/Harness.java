@@ -43,13 +43,34 @@ public final class Harness implements TransmitListener, Closeable {
    *
    * @param signingKeyHex the origin's 32-byte Ed25519 private key
    * @param hostLatencyUs see {@link org.gareplay.emulator.channel.ChannelConfig}
+   * @param historyExecutor writes, checks and scores the history
+   * @param towerExecutor runs the tower's transfers
    */
   public record Options(
       Path outputDirectory,
       String ticketSecretHex,
       String signingKeyHex,
       int hostLatencyUs,
-      int partitionSize) {}
+      int partitionSize,
+      Executor historyExecutor,
+      Executor towerExecutor) {
+    /** Creates options that run everything on the calling thread. */
+    public Options(
+        Path outputDirectory,
+        String ticketSecretHex,
+        String signingKeyHex,
+        int hostLatencyUs,
+        int partitionSize) {
+      this(
+          outputDirectory,
+          ticketSecretHex,
+          signingKeyHex,
+          hostLatencyUs,
+          partitionSize,
+          Runnable::run,
+          Runnable::run);
+    }
+  }
 
   private final RunContext context;
   private final ProtocolPlugin plugin;
@@ -65,18 +86,9 @@ public final class Harness implements TransmitListener, Closeable {
   private final RunRecorder recorder;
   private final HistoryPipeline history;
 
-  /** Prepares a run whose history the calling thread writes. */
+  /** Prepares a run. The driver receives its first call during {@code advanceTo(0)}. */
   public Harness(Scenario scenario, Driver driver, Options options) throws IOException {
-    this(scenario, driver, options, Runnable::run);
-  }
-
-  /**
-   * Prepares a run. The driver receives its first call during {@code advanceTo(0)}.
-   *
-   * @param historyExecutor writes, checks and scores the history
-   */
-  public Harness(Scenario scenario, Driver driver, Options options, Executor historyExecutor) throws IOException {
-    history = new HistoryPipeline(this::writeEvent, historyExecutor);
+    history = new HistoryPipeline(this::writeEvent, options.historyExecutor());
     plugin = ProtocolPlugins.getPlugin(scenario.protocol());
     context = new RunContext(scenario, driver, options, history);
     fans = new Fans(context, cameras);

@@ -53,7 +53,8 @@ final class RunContext {
         new Tower(
             scenario.tower(),
             seats.stream().mapToInt(Venue.Seat::sector).toArray(),
-            scenario.createRandom("tower delay", 0).nextLong());
+            scenario.createRandom("tower delay", 0).nextLong(),
+            options.towerExecutor());
     tower.setVenue(venue);
     phones =
         IntStream.range(0, seats.size())

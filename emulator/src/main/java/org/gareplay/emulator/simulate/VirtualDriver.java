@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.gareplay.emulator.channel.Channel;
+import org.gareplay.emulator.channel.WindowExecutor;
 import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.emulator.harness.Driver;
 import org.gareplay.emulator.harness.Harness;
@@ -45,7 +45,8 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   private final List<PhonePartition> partitions = new ArrayList<>();
   private final BitSet payloadPhones = new BitSet();
 
-  VirtualDriver(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin, Executor historyExecutor)
+  VirtualDriver(
+      Scenario scenario, SimulationOptions options, ProtocolPlugin plugin, WindowExecutor executor)
       throws IOException {
     int phoneCount = scenario.getPhoneCount();
     int partitionSize =
@@ -63,7 +64,9 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
                 drawKeyHex(scenario, "ticket secret"),
                 drawKeyHex(scenario, "signing key"),
                 Simulation.WINDOW_US,
-                partitionSize), historyExecutor);
+                partitionSize,
+                executor.getBackgroundExecutor(0),
+                executor.getBackgroundExecutor(1)));
     channel = harness.getChannel();
     SharedContent content = new SharedContent();
     context =

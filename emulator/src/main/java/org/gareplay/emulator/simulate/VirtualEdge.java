@@ -2,6 +2,7 @@ package org.gareplay.emulator.simulate;
 
 import java.util.Map;
 import java.util.Objects;
+import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SegmentId;
@@ -12,6 +13,7 @@ import org.gareplay.server.feed.OriginFeed;
 final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
   private final SimulationContext context;
   private final Backbone backbone;
+  private final Tower tower;
   private final int serverId;
   private final int edgeId;
   private final Counters earlierCounters = new Counters();
@@ -22,6 +24,7 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
     this.backbone = backbone;
     this.serverId = serverId;
     this.edgeId = edgeId;
+    tower = context.harness().getTower();
   }
 
   void startEdge(long timeUs, EdgeConfig config) {
@@ -63,12 +66,7 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
   @Override
   public void sendToPhone(int connectionId, byte[] message) {
     boolean isVideo = context.plugin().isTowerVideo(message);
-    addEffect(
-        timeUs ->
-            context
-                .harness()
-                .getTower()
-                .sendDownlink(timeUs, edgeId, connectionId, message, isVideo));
+    addEffect(timeUs -> tower.sendDownlink(timeUs, edgeId, connectionId, message, isVideo));
   }
 
   @Override

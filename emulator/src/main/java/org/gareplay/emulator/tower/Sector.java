@@ -10,22 +10,28 @@ import org.gareplay.emulator.scenario.TowerSettings;
 
 /** One sector of the tower: a downlink, an uplink and the collapse rule. */
 final class Sector {
-  private static final long DOWNLOADER_WINDOW_US = 1_000_000;
+  static final long DOWNLOADER_WINDOW_US = 1_000_000;
   private static final long COLLAPSE_DURATION_US = 10_000_000;
 
   final SharedLink downlink;
   final SharedLink uplink;
   private final TowerSettings initialSettings;
-  private final List<Flow> flows = new ArrayList<>();
+  private final ObjLongConsumer<Integer> dropListener;
+  private final List<Integer> phones = new ArrayList<>();
 
   /** When each recent downloader last completed a video message, oldest first. */
-  private final Map<Flow, Long> lastVideoUs = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Integer, Long> lastVideoUs = new LinkedHashMap<>(16, 0.75f, true);
 
-  private long collapsedUntilUs;
+  long collapsedUntilUs;
   int collapseCount;
   int peakDownloaderCount;
 
-  Sector(TowerSettings settings, ObjLongConsumer<TowerMessage> completionListener) {
+  /** {@code dropListener} receives each phone, and the time, when the sector collapses. */
+  Sector(
+      TowerSettings settings,
+      ObjLongConsumer<TowerMessage> completionListener,
+      ObjLongConsumer<Integer> dropListener) {
+    this.dropListener = dropListener;
     initialSettings = settings;
     double capacityMbps = settings.sectorMbps();
     uplink = new SharedLink(capacityMbps, completionListener);
@@ -33,25 +39,15 @@ final class Sector {
         new SharedLink(
             capacityMbps,
             (message, nowUs) -> {
-              if (message.isVideo()) {
-                recordDownloader(nowUs, message.flow());
+              if (message.isVideo) {
+                recordDownloader(nowUs, message.phone);
               }
               completionListener.accept(message, nowUs);
             });
   }
 
-  Flow addFlow(int phone, boolean isDownlink) {
-    Flow flow = new Flow(phone, isDownlink);
-    flows.add(flow);
-    return flow;
-  }
-
-  SharedLink getLink(Flow flow) {
-    return flow.isDownlink ? downlink : uplink;
-  }
-
-  boolean isCollapsed(long nowUs) {
-    return nowUs < collapsedUntilUs;
+  void addPhone(int phone) {
+    phones.add(phone);
   }
 
   long getNextCompletionUs() {
@@ -62,14 +58,14 @@ final class Sector {
   void advanceTo(long endUs) {
     for (long nowUs = getNextCompletionUs(); nowUs <= endUs; nowUs = getNextCompletionUs()) {
       (downlink.getNextCompletionUs() == nowUs ? downlink : uplink).completeMessages();
-      if (lastVideoUs.size() > initialSettings.getDownloaderLimit(flows.size() / 2)) {
+      if (lastVideoUs.size() > initialSettings.getDownloaderLimit(phones.size())) {
         startCollapse(nowUs);
       }
     }
   }
 
-  private void recordDownloader(long nowUs, Flow flow) {
-    lastVideoUs.put(flow, nowUs);
+  private void recordDownloader(long nowUs, int phone) {
+    lastVideoUs.put(phone, nowUs);
     Iterator<Long> oldest = lastVideoUs.values().iterator();
     while (oldest.next() <= nowUs - DOWNLOADER_WINDOW_US) {
       oldest.remove();
@@ -81,8 +77,6 @@ final class Sector {
     collapseCount++;
     collapsedUntilUs = nowUs + COLLAPSE_DURATION_US;
     lastVideoUs.clear();
-    for (Flow flow : flows) {
-      getLink(flow).dropMessages(nowUs, flow);
-    }
+    phones.forEach(phone -> dropListener.accept(phone, nowUs));
   }
 }

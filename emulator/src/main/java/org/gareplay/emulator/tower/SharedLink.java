@@ -32,12 +32,11 @@ final class SharedLink {
   }
 
   /** Queues a message. Like all mutators, requires {@code nowUs <= getNextCompletionUs()}. */
-  void enqueueMessage(long nowUs, TowerMessage message) {
-    Flow flow = message.flow();
+  void enqueueMessage(long nowUs, Flow flow, TowerMessage message) {
     flow.queue.add(message);
     if (flow.queue.size() == 1) {
       transferBits(nowUs);
-      flow.remainingBits = 8.0 * message.bytes().length;
+      flow.remainingBits = 8.0 * message.bytes.length;
       int index = activeFlows.size();
       while (index > 0 && BY_LIMIT.compare(activeFlows.get(index - 1), flow) > 0) {
         index--;
@@ -53,16 +52,15 @@ final class SharedLink {
     for (Flow flow : activeFlows) {
       if (flow.remainingBits <= ROUNDING_BITS) {
         completionListener.accept(flow.queue.remove(), timeUs);
-        flow.remainingBits += flow.queue.isEmpty() ? 0 : 8.0 * flow.queue.element().bytes().length;
+        flow.remainingBits += flow.queue.isEmpty() ? 0 : 8.0 * flow.queue.element().bytes.length;
       }
     }
     activeFlows.removeIf(flow -> flow.queue.isEmpty());
     allocateRates();
   }
 
-  /** Discards a flow's messages, both queued and in flight. */
+  /** Discards a flow's queued messages. */
   void dropMessages(long nowUs, Flow flow) {
-    flow.epoch++;
     if (!flow.queue.isEmpty()) {
       transferBits(nowUs);
       flow.queue.clear();
