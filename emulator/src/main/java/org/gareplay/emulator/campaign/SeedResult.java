@@ -37,6 +37,8 @@ public record SeedResult(
       List.of(
           "/played_mbps",
           "/violation_counts/failover",
+          "/late_failovers/detection_count",
+          "/late_failovers/supply_count",
           "/failover_count",
           "/false_takeovers",
           "/wall_s");
@@ -144,10 +146,12 @@ public record SeedResult(
     lines.add(
         String.format(
             Locale.ROOT,
-            "Mean played_mbps %.4f; %.0f late failovers of %.0f; %.0f false takeovers; %.0f s of simulation.",
+            "Mean played_mbps %.4f; %.0f late failovers of %.0f (%.0f detection, %.0f supply); %.0f false takeovers; %.0f s of simulation.",
             summarizeFigure(results, "/played_mbps").getAverage(),
             summarizeFigure(results, "/violation_counts/failover").getSum(),
             summarizeFigure(results, "/failover_count").getSum(),
+            summarizeFigure(results, "/late_failovers/detection_count").getSum(),
+            summarizeFigure(results, "/late_failovers/supply_count").getSum(),
             summarizeFigure(results, "/false_takeovers").getSum(),
             summarizeFigure(results, "/wall_s").getSum()));
     for (Failure failure : Failure.values()) {

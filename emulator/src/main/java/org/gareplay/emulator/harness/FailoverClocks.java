@@ -39,6 +39,7 @@ final class FailoverClocks {
 
   private final RunContext context;
   private final ClusterCoverage coverage;
+  private final FailoverCauses causes;
   private final Predicate<PhoneState> hasVideoToReceive;
   private final IntPredicate isHead;
   private final Function<Integer, @Nullable ShareTrial> trials;
@@ -54,11 +55,13 @@ final class FailoverClocks {
   FailoverClocks(
       RunContext context,
       ClusterCoverage coverage,
+      FailoverCauses causes,
       Predicate<PhoneState> hasVideoToReceive,
       IntPredicate isHead,
       Function<Integer, @Nullable ShareTrial> trials) {
     this.context = context;
     this.coverage = coverage;
+    this.causes = causes;
     this.hasVideoToReceive = hasVideoToReceive;
     this.isHead = isHead;
     this.trials = trials;
@@ -191,6 +194,7 @@ final class FailoverClocks {
   private void setRunning(Vacancy vacancy, long timeUs, boolean isRunning) {
     if (vacancy.isClockRunning != isRunning) {
       vacancy.isClockRunning = isRunning;
+      causes.onClockChanged(vacancy, timeUs, isRunning);
       HistoryEvent.HeadLost loss = vacancy.loss;
       context.history.accept(
           new HistoryEvent.FailoverClock(

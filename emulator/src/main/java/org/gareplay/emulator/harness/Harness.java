@@ -244,6 +244,7 @@ public final class Harness implements TransmitListener, Closeable {
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);
     allExtras.put("stand_in_count", headMonitor.getStandInCount());
+    allExtras.put("late_failovers", headMonitor.createLateFailoverReport(getEndUs()));
     allExtras.put("tower_counters", towerTotals.toMap());
     allExtras.put("phone_counters", sumCounters(context.phones));
     allExtras.put("edge_counters", sumCounters(context.edges));

@@ -3,6 +3,7 @@ package org.gareplay.emulator.harness;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -38,6 +39,7 @@ final class HeadMonitor {
   private final WatchedVideo video;
   private final HeadRoles roles;
   private final FailoverClocks clocks;
+  private final FailoverCauses causes = new FailoverCauses();
   private final Vacancies vacancies;
 
   /** By phone, oldest first. */
@@ -57,6 +59,9 @@ final class HeadMonitor {
 
   /** Former heads, which may still be transmitting their queues. */
   private final BitSet resignedHeads = new BitSet();
+
+  /** The phones that were appointed, took over or sent video, and have not started since. */
+  private final BitSet unstartedHeads = new BitSet();
 
   private final BitSet serviceablePhones = new BitSet();
 
@@ -89,6 +94,7 @@ final class HeadMonitor {
         new FailoverClocks(
             context,
             coverage,
+            causes,
             video::hasVideoToReceive,
             phone -> startedHeads.get(phone) && !roles.isRemoved(phone),
             phone -> roles.isRemoved(phone) ? null : trials.get(phone));
@@ -107,6 +113,11 @@ final class HeadMonitor {
   /** Returns how many standbys started in place of a healthy head, whether or not it stayed. */
   int getStandInCount() {
     return standInCount;
+  }
+
+  /** Returns the value of {@code late_failovers} in the report, after the last flush. */
+  Map<String, Object> createLateFailoverReport(long runEndUs) {
+    return causes.createReportValue(runEndUs);
   }
 
   /** Returns the phone's sample if it runs as a head, otherwise null. */
@@ -152,6 +163,7 @@ final class HeadMonitor {
           new ShareTrial(
               sender, context.getCurrentCluster(phone), timeUs, trials.remove(sender) != null);
       trials.put(sender, trial);
+      unstartedHeads.set(sender);
     }
     if (trial != null) {
       trial.addFrame(sizeBytes);
@@ -160,6 +172,7 @@ final class HeadMonitor {
 
   void onHeadAppointed(int phone) {
     roles.onAppointed(phone);
+    unstartedHeads.set(phone);
     pollRole(phone);
     resignedHeads.clear(phone);
     if (!startedHeads.get(phone)) {
@@ -177,6 +190,7 @@ final class HeadMonitor {
   /** Handles a phone that made itself a head. */
   void onTakeover(long timeUs, int phone, int replacedPhone) {
     roles.onTakeover(phone);
+    unstartedHeads.set(phone);
     resignedHeads.clear(phone);
     onHeadReplaced(phone, replacedPhone);
     mistakenStandbys.set(
@@ -362,7 +376,30 @@ final class HeadMonitor {
       }
     }
     vacancies.forEachCluster(clocks::takeSample);
+    vacancies.forEachCluster(this::sampleSuccessors);
     verifyHandoversBefore(context.getNowUs() - ShareTrial.DURATION_US);
+  }
+
+  /** Records which vacancies the heads that have not started would fill, if they started now. */
+  private void sampleSuccessors(int cluster, List<Vacancy> clusterVacancies) {
+    long nowUs = context.getNowUs();
+    List<ShareTrial> successors =
+        unstartedHeads.stream()
+            .mapToObj(context.phones::get)
+            .filter(
+                phone ->
+                    context.getCurrentCluster(phone) == cluster
+                        && !startedHeads.get(phone.index)
+                        && mayStart(phone, nowUs)
+                        && roles.sampleIfHead(phone) != null)
+            .map(
+                phone ->
+                    trials.getOrDefault(
+                        phone.index, new ShareTrial(phone.index, cluster, nowUs, false)))
+            .sorted(Comparator.comparingLong(trial -> trial.startUs))
+            .toList();
+    causes.addSample(
+        nowUs, clusterVacancies, Set.copyOf(vacancies.assignVacancies(successors).values()));
   }
 
   /** Two edges, or a standby and an edge, can report the same handover. */
@@ -412,6 +449,7 @@ final class HeadMonitor {
       return;
     }
     startedHeads.set(trial.phone);
+    unstartedHeads.clear(trial.phone);
     staleRoleEndsUs.remove(trial.phone);
     vacancies.onHeadStarted(trial.phone);
     HeadTerm start = new HeadTerm(trial, vacancies.removePredecessor(trial.phone));
