@@ -20,6 +20,7 @@ import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
@@ -220,7 +221,7 @@ final class FeedHost implements AutoCloseable {
           try (FeedSpool spool = new FeedSpool(replica, directory)) {
             spool.awaitSaved(watchdog::isShutdown);
           }
-        } else {
+        } else if (WithheldFiles.listFiles(directory).isEmpty()) {
           Directories.deleteRecursively(directory);
         }
       } catch (CommandException unavailable) {

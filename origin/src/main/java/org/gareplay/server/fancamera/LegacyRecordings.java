@@ -99,14 +99,13 @@ public final class LegacyRecordings {
 
   private static void importCopy(OriginReplica replica, Copy copy) throws IOException {
     try (InputStream input = Files.newInputStream(copy.file())) {
-      int offset = 0;
-      for (byte[] bytes; (bytes = input.readNBytes(AddPiece.MAX_BYTES)).length > 0; ) {
+      for (int offset = 0; offset < Files.size(copy.file()); offset += AddPiece.MAX_BYTES) {
+        byte[] bytes = input.readNBytes(AddPiece.MAX_BYTES);
         replica.executeCommand(
             new Command.ChangeRecording(
                 new AddPiece(copy.feedName(), copy.id(), offset, bytes.length, copy.checkpoint()),
                 Command.ChangeRecording.ANY_HOST,
                 bytes));
-        offset += bytes.length;
       }
     }
   }

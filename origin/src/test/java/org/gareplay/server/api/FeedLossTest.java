@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.AfterEach;
@@ -84,7 +85,8 @@ class FeedLossTest {
     damageCopies(2);
     waitUntil(
         () -> origins.sendRequest(2, fan, "POST feeds/" + name + "/resume").statusCode() == 200);
-    origins.servers[2].getFeeds().findFeed(name).abort("the camera was stopped");
+    Objects.requireNonNull(origins.servers[2].getFeeds().findFeed(name))
+        .abort("the camera was stopped");
     waitUntil(() -> origins.servers[2].getReplica().getStatus().replica().missingFileCount() > 0);
     long endMs = origins.servers[2].getReplica().getMatchTimeMs() + 3000;
     waitUntil(() -> origins.servers[2].getReplica().getMatchTimeMs() >= endMs);
@@ -137,6 +139,25 @@ class FeedLossTest {
     assertThat(response.body()).asString().contains("offset");
     assertThat(endFeed(0).statusCode()).isEqualTo(200);
     assertThat(measureSavedMs(0)).isZero();
+  }
+
+  @Test
+  void shouldKeepTheWithheldVideoOfAnEndedFeedThroughARestart() throws Exception {
+    endFeed(0);
+    origins.servers[0].close();
+    Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
+    Path withheld =
+        Files.createDirectories(spools.resolve(name + ".1"))
+            .resolve("0000000000000001.spool.withheld");
+    Files.createFile(withheld);
+    Path empty = Files.createDirectories(spools.resolve(name + ".2"));
+
+    origins.startServer(0);
+    waitUntil(() -> Files.notExists(empty));
+    long endMs = origins.servers[0].getReplica().getMatchTimeMs() + 1000;
+    waitUntil(() -> origins.servers[0].getReplica().getMatchTimeMs() >= endMs);
+
+    assertThat(withheld).exists();
   }
 
   private void assertEndNamesLoss(int id, String expectedText) throws Exception {

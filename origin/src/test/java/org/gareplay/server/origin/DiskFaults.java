@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.replication.StartMode;
 
@@ -129,5 +130,11 @@ final class DiskFaults {
     }
     MatchState match = cluster.getOrigin(0).getMatch();
     cluster.published.keySet().stream().filter(match::isSaved).forEach(match::readSource);
+    for (FanUpload upload : match.getUploads().listUploads()) {
+      match
+          .getRecordings()
+          .listRecordings(upload.getName())
+          .forEach(recording -> match.getRecordings().readPiece(recording, 0));
+    }
   }
 }

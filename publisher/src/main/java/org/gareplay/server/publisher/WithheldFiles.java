@@ -22,12 +22,15 @@ public final class WithheldFiles {
     return FILE_NAME.matcher(fileName).matches();
   }
 
+  public static List<Path> listFiles(Path spoolDirectory) throws IOException {
+    return Directories.listEntries(spoolDirectory).stream()
+        .filter(file -> isWithheld(file.getFileName().toString()))
+        .toList();
+  }
+
   /** Returns the number of deleted segments. */
   public static int deleteFiles(Path spoolDirectory) throws IOException {
-    List<Path> files =
-        Directories.listEntries(spoolDirectory).stream()
-            .filter(file -> isWithheld(file.getFileName().toString()))
-            .toList();
+    List<Path> files = listFiles(spoolDirectory);
     for (Path file : files) {
       Files.delete(file);
     }
