@@ -17,7 +17,6 @@ import org.gareplay.protocol.content.WindowSystem;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
-import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +44,15 @@ final class WindowDecoder {
     final List<GenerationInfo> infos = new ArrayList<>();
     final List<WindowSymbol> symbols = new ArrayList<>();
 
-    /** The generations that the current matching has given symbols of this window. */
-    final List<GenerationState> matched = new ArrayList<>();
+    // Frames and matchings read only the following fields, so that they follow few references.
+    int symbolCount;
 
-    // Each frame reads only the following fields, so that it follows no further reference.
+    /** The row of each generation in the {@link DeficitTable}, while the window is held. */
+    int[] rows = {};
+
+    /** Bit i is set if the current matching has given symbols of this window to generation i. */
+    int matchedMask;
+
     final GenerationState newest;
     final int span;
     final short checksum;
@@ -70,12 +74,18 @@ final class WindowDecoder {
     boolean addSymbol(WindowSymbol symbol) {
       int filterIndex = (symbol.seed() >> 6) & (SEED_FILTER_WORDS - 1);
       long filterBit = 1L << (symbol.seed() & 63);
-      if (symbols.size() == SymbolFormat.MAX_SYMBOL_COUNT
+      if (symbolCount == SymbolFormat.MAX_SYMBOL_COUNT
           || ((seedFilter[filterIndex] & filterBit) != 0 && containsSymbol(symbol))) {
         return false;
       }
       seedFilter[filterIndex] |= filterBit;
+      symbolCount++;
       return symbols.add(symbol);
+    }
+
+    boolean hasMatched(GenerationState generation) {
+      int index = matchedMask == 0 ? -1 : generations.indexOf(generation);
+      return index >= 0 && (matchedMask & (1 << index)) != 0;
     }
 
     private boolean containsSymbol(WindowSymbol symbol) {
@@ -107,12 +117,13 @@ final class WindowDecoder {
   private final SegmentCache cache;
   private final Listener listener;
   private final List<Window> windows = new ArrayList<>();
-  private final List<GenerationState> creditedGenerations = new ArrayList<>();
+  private final DeficitTable table = new DeficitTable();
 
   /** No run can be decoded before this many further symbols have arrived. */
   private int pendingCount;
 
   private boolean changed;
+  private boolean windowAdded;
   private long matchedAtUs;
 
   WindowDecoder(ContentEngine engine, LocalTimer timer, SegmentCache cache, Listener listener) {
@@ -140,13 +151,16 @@ final class WindowDecoder {
       return AddResult.MALFORMED;
     }
     if (known == null) {
-      if (!isUseful(window)) {
-        newest.completeSpan =
-            window.generations.stream().allMatch(generation -> generation.complete)
-                ? symbol.span()
-                : newest.completeSpan;
+      int statuses = 0;
+      for (GenerationState generation : window.generations) {
+        statuses |= DeficitTable.getStatus(generation, timer.getNowUs());
+      }
+      if (statuses != DeficitTable.INCOMPLETE) {
+        newest.completeSpan = statuses == 0 ? symbol.span() : newest.completeSpan;
         return AddResult.CONSUMED;
       }
+      window.rows = table.acquireRows(window.generations);
+      windowAdded = true;
       windows.add(window);
       windows.sort(LATEST_START_FIRST);
       pendingCount = 0;
@@ -167,16 +181,13 @@ final class WindowDecoder {
   }
 
   /** A generation that has missed its deadline takes the symbols that span it along. */
-  private boolean isUseful(Window window) {
-    boolean useful = false;
-    for (GenerationState generation : window.generations) {
-      if (!generation.complete
-          && (!generation.active || generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)) {
-        return false;
+  private void removeUselessWindows() {
+    for (int index = windows.size() - 1; index >= 0; index--) {
+      if (table.combineStatuses(windows.get(index).rows) != DeficitTable.INCOMPLETE) {
+        table.releaseRows(windows.remove(index).rows);
       }
-      useful |= !generation.complete;
     }
-    return useful;
+    windowAdded = false;
   }
 
   /** Notes a further symbol, of a window or of a single generation. */
@@ -202,38 +213,35 @@ final class WindowDecoder {
   private void matchSymbols() {
     do {
       changed = false;
-      windows.removeIf(window -> !isUseful(window));
-      creditedGenerations.forEach(generation -> generation.windowSymbolCount = 0);
-      creditedGenerations.clear();
+      if (table.loadGenerations(timer.getNowUs()) || windowAdded) {
+        removeUselessWindows();
+      }
       for (int index = 0; index < windows.size() && !changed; index++) {
         changed = matchWindow(windows.get(index)) && solveRun(windows.subList(0, index + 1));
       }
     } while (changed);
+    table.storeMatching();
     matchedAtUs = timer.getNowUs();
     pendingCount = Integer.MAX_VALUE;
     for (Window window : windows) {
-      int missingCount = 0;
-      for (GenerationState generation : window.generations) {
-        missingCount += generation.getDeficit();
-      }
+      int missingCount = table.sumDeficits(window.rows);
       pendingCount = missingCount > 0 ? Math.min(pendingCount, missingCount) : pendingCount;
     }
   }
 
   /** Returns whether each generation of {@code window} now has enough symbols. */
   private boolean matchWindow(Window window) {
-    window.matched.clear();
-    int freeCount = window.symbols.size();
-    for (int index = window.generations.size() - 1; index >= 0; index--) {
-      GenerationState generation = window.generations.get(index);
-      int count = Math.min(freeCount, countMissing(generation));
+    window.matchedMask = 0;
+    int freeCount = window.symbolCount;
+    for (int index = window.span - 1; index >= 0; index--) {
+      int missingCount = table.countMissing(window.rows[index]);
+      int count = Math.min(freeCount, missingCount);
       if (count > 0) {
         freeCount -= count;
-        generation.windowSymbolCount += count;
-        window.matched.add(generation);
-        creditedGenerations.add(generation);
+        table.addMatchedSymbols(window.rows[index], count);
+        window.matchedMask |= 1 << index;
       }
-      if (countMissing(generation) > 0) {
+      if (count < missingCount) {
         return false;
       }
     }
@@ -251,6 +259,7 @@ final class WindowDecoder {
    * tried.
    */
   private boolean solveRun(List<Window> matchedWindows) {
+    table.storeMatching();
     List<GenerationState> unknowns = new ArrayList<>();
     addIncomplete(matchedWindows.get(matchedWindows.size() - 1), unknowns);
     for (int index = 0; index < unknowns.size(); index++) {
@@ -258,7 +267,7 @@ final class WindowDecoder {
         return false;
       }
       for (Window window : matchedWindows) {
-        if (window.matched.contains(unknowns.get(index))) {
+        if (window.hasMatched(unknowns.get(index))) {
           addIncomplete(window, unknowns);
         }
       }
