@@ -174,7 +174,13 @@ final class CompletenessCheck {
     if (concatenated && file == null && !listing.getFormat().equals("flv")) {
       return " is a concatenation of files; download it, and publish the file";
     }
-    if (!SPLICEABLE_FORMATS.contains(listing.getFormat()) && hasLostPackets(listing, tracks)) {
+    // Damage leaves no gap at a file's end, or in AVI, whose timestamps count the frames.
+    boolean shortened =
+        ((listing.getFormat().equals("matroska") && listing.hasDefect(Defect.DAMAGE))
+                || (layout != null && layout.isDamaged()))
+            && listing.getEndUs() < listing.getDeclaredUs() - MAX_AUDIO_LOSS_US;
+    if (shortened
+        || (!SPLICEABLE_FORMATS.contains(listing.getFormat()) && hasLostPackets(listing, tracks))) {
       return " is damaged, and lacks some of its frames";
     }
     // An edit list may also hide repeated timestamps, but fragments have no such edits.

@@ -9,7 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the sizes of a container's elements, to recognise a file that ends inside one, or that is
@@ -17,35 +18,28 @@ import java.util.stream.IntStream;
  * headers of the latter, in some containers without any message.
  */
 final class ContainerLayout {
-  private static final List<String> FIRST_BOX_TYPES =
-      List.of("ftyp", "moov", "mdat", "free", "wide", "skip");
-
   /** Other bytes after the last box may be a vendor's trailer. */
   private static final List<String> MEDIA_BOX_TYPES =
       List.of("moov", "styp", "sidx", "moof", "mdat");
 
-  private static final String EBML_ID = "\u001aE\u00df\u00a3";
   private static final int MATROSKA_SEGMENT_ID = 0x18538067;
-  private static final int TS_SYNC_BYTE = 0x47;
-  private static final int TS_PACKET_BYTES = 188;
-
-  /** The packets of M2TS have a prefix of 4 bytes, and those of DVB may have 16 parity bytes. */
-  private static final List<Integer> TS_PACKET_SIZES = List.of(TS_PACKET_BYTES, 192, 204);
-
   private static final int EBML_HEADER_ID = 0x1a45dfa3;
-  private static final String FLV_SIGNATURE = "FLV\u0001";
   private static final String START_CODE_PREFIX = "\0\0\u0001";
   private static final int PROGRAM_END_ID = 0xb9;
   private static final int PACK_ID = 0xba;
   private static final int FLV_TAG_HEADER_BYTES = 11;
+  private static final long ASF_HEADER_ID = 0x3026b275L;
+  private static final long ASF_DATA_ID = 0x3626b275L;
+  private static final int ASF_OBJECT_HEADER_BYTES = 24;
+  private static final int OGG_FIRST_PAGE_FLAG = 2;
+
+  private static final Pattern CHUNK_TYPE = Pattern.compile("[\\w ]{4}");
 
   /** Audio, video and script data. */
   private static final List<Integer> FLV_TAG_TYPES = List.of(8, 9, 18);
 
   /** Bounds the time of a check. An upload has far fewer frames. */
   private static final int MAX_UNTRUSTED_ELEMENT_COUNT = 200_000;
-
-  private static final int HEADER_BYTES = 1024;
 
   /** Holds the index of a fragmented file. */
   private static final int BUFFER_BYTES = 8192;
@@ -59,19 +53,26 @@ final class ContainerLayout {
   private int remainingElementCount;
   private long inputOffset;
   private long offset;
+  private @Nullable Container container;
+  private long containerOffset;
   private boolean truncated;
+  private boolean damaged;
   private boolean fragmented;
 
   private ContainerLayout(InputStream input, long fileBytes, boolean trusted) throws IOException {
     this.input = new BufferedInputStream(input, BUFFER_BYTES);
     this.fileBytes = fileBytes;
     remainingElementCount = trusted ? Integer.MAX_VALUE : MAX_UNTRUSTED_ELEMENT_COUNT;
-    skipContainer();
+    try {
+      skipContainers();
+    } catch (EOFException e) {
+      truncated = true;
+    }
   }
 
   /**
-   * Finds nothing in a container other than MP4, MOV, Matroska, WebM, AVI, FLV, MPEG-PS and
-   * MPEG-TS, or beyond the limit for a file that is not {@code trusted}.
+   * Finds nothing in a file that is no {@link Container}, or beyond the limit for a file that is
+   * not {@code trusted}.
    */
   static ContainerLayout readLayout(Path file, boolean trusted) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
@@ -90,6 +91,11 @@ final class ContainerLayout {
     return truncated;
   }
 
+  /** Returns whether an AVI file has other bytes than chunks among its frames. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
   /** Returns whether the file is MP4 with fragments. */
   boolean isFragmented() {
     return fragmented;
@@ -100,25 +106,36 @@ final class ContainerLayout {
     return partOffsets;
   }
 
-  private void skipContainer() throws IOException {
-    String header = peekText(HEADER_BYTES);
-    try {
-      if (FIRST_BOX_TYPES.stream().anyMatch(type -> header.startsWith(type, 4))) {
-        skipBoxes();
-      } else if (header.startsWith(EBML_ID)) {
-        skipElements();
-      } else if (header.startsWith("RIFF")) {
-        skipChunks();
-      } else if (header.startsWith(FLV_SIGNATURE)) {
-        skipTags();
-      } else if (header.startsWith(START_CODE_PREFIX + (char) PACK_ID)) {
-        skipPacks();
-      } else {
-        truncated = endsInsidePacket(header, fileBytes);
+  /** Each method of a container returns at the header of another one. */
+  private void skipContainers() throws IOException {
+    container = findContainer();
+    while (container != null) {
+      containerOffset = offset;
+      Container skipped = container;
+      switch (skipped) {
+        case MP4 -> skipBoxes();
+        case MATROSKA -> skipElements();
+        case AVI -> skipChunks();
+        case FLV -> skipTags();
+        case MPEG_PS -> skipPacks();
+        case ASF -> skipObjects();
+        case OGG -> skipPages();
+        case MPEG_TS ->
+            truncated |=
+                countRemainingBytes() % Container.findPacketBytes(peekText(Container.HEADER_BYTES))
+                    != 0;
       }
-    } catch (EOFException e) {
-      truncated = true;
+      if (container == skipped) {
+        return;
+      }
+      partOffsets.add(offset);
     }
+  }
+
+  private @Nullable Container findContainer() throws IOException {
+    String signature = peekText(Container.SIGNATURE_BYTES);
+    return Container.findContainer(
+        Container.mayBeTransportStream(signature) ? peekText(Container.HEADER_BYTES) : signature);
   }
 
   /**
@@ -164,7 +181,7 @@ final class ContainerLayout {
       }
       skipBytes(payloadBytes);
     }
-    truncated = type.equals("moof") && remainingElementCount >= 0;
+    truncated |= type.equals("moof") && remainingElementCount >= 0;
   }
 
   /** RFC 8794, 6.2: the children of an element of unknown size follow its header. */
@@ -172,14 +189,14 @@ final class ContainerLayout {
     while (hasElement(1) && !peekText(1).equals("\0")) {
       long elementOffset = offset;
       long id = readVariableInteger();
-      if (id == EBML_HEADER_ID && elementOffset > 0) {
+      if (id == EBML_HEADER_ID && elementOffset > containerOffset) {
         partOffsets.add(elementOffset);
       }
       long size = readVariableInteger();
       long payloadBytes = size - Long.highestOneBit(size);
       if (payloadBytes != Long.highestOneBit(size) - 1) {
         skipBytes(payloadBytes);
-        if (id == MATROSKA_SEGMENT_ID && !peekText(4).equals(EBML_ID)) {
+        if (id == MATROSKA_SEGMENT_ID && findContainer() == null) {
           return;
         }
       }
@@ -201,16 +218,21 @@ final class ContainerLayout {
    * list's own header. Chunks are padded to even sizes. A large file continues in AVIX lists.
    */
   private void skipChunks() throws IOException {
+    long framesEndOffset = 0;
     while (hasElement(8)) {
       long chunkOffset = offset;
       String type = readText(4);
       int size = Integer.reverseBytes((int) readInteger(4));
+      damaged |= offset < framesEndOffset && !CHUNK_TYPE.matcher(type).matches();
       if (type.equals("RIFF") || type.equals("LIST")) {
         if (size - 8L > countRemainingBytes()) {
           throw new EOFException("the " + type + " list lacks a part of its " + size + " bytes");
         }
-        if (readText(4).equals("AVI ") && chunkOffset > 0) {
+        String listType = readText(4);
+        if (listType.equals("AVI ") && chunkOffset > containerOffset) {
           partOffsets.add(chunkOffset);
+        } else if (listType.equals("movi")) {
+          framesEndOffset = chunkOffset + size;
         }
       } else if (size >= 0 && (size <= countRemainingBytes() || type.matches("\\d\\d(d[bc]|wb)"))) {
         skipBytes(size);
@@ -224,8 +246,8 @@ final class ContainerLayout {
   /** A header or a tag is followed by its own size, which some writers omit at the end. */
   private void skipTags() throws IOException {
     while (hasElement(1)) {
-      if (peekText(4).equals(FLV_SIGNATURE)) {
-        if (offset > 0) {
+      if (findContainer() == Container.FLV) {
+        if (offset > containerOffset) {
           partOffsets.add(offset);
         }
         skipBytes(9);
@@ -254,8 +276,50 @@ final class ContainerLayout {
     }
   }
 
-  private boolean hasElement(int minBytes) {
-    return countRemainingBytes() >= minBytes && --remainingElementCount >= 0;
+  /** An object has a GUID and a size. A broadcast's data object leaves its packets out of that. */
+  private void skipObjects() throws IOException {
+    while (hasElement(ASF_OBJECT_HEADER_BYTES)) {
+      long objectOffset = offset;
+      long id = readInteger(4);
+      skipBytes(12);
+      long payloadBytes = Long.reverseBytes(readInteger(8)) - ASF_OBJECT_HEADER_BYTES;
+      if (id == ASF_HEADER_ID && objectOffset > containerOffset) {
+        partOffsets.add(objectOffset);
+      }
+      if (payloadBytes < 0 || (payloadBytes > countRemainingBytes() && id != ASF_DATA_ID)) {
+        return;
+      }
+      skipBytes(payloadBytes);
+    }
+  }
+
+  /** RFC 3533, sections 4 and 6: the first pages of a file's tracks precede all its other pages. */
+  private void skipPages() throws IOException {
+    boolean filled = false;
+    while (hasElement(4) && findContainer() == Container.OGG) {
+      long pageOffset = offset;
+      skipBytes(5);
+      boolean first = (readInteger(1) & OGG_FIRST_PAGE_FLAG) != 0;
+      if (first && filled) {
+        partOffsets.add(pageOffset);
+      }
+      filled = !first;
+      skipBytes(20);
+      skipBytes(readText((int) readInteger(1)).chars().sum());
+    }
+  }
+
+  /** Returns false at the header of another container, which becomes the current one. */
+  private boolean hasElement(int minBytes) throws IOException {
+    if (countRemainingBytes() < minBytes || --remainingElementCount < 0) {
+      return false;
+    }
+    Container found = findContainer();
+    if (found == null || found == container) {
+      return true;
+    }
+    container = found;
+    return false;
   }
 
   private long countRemainingBytes() {
@@ -288,17 +352,5 @@ final class ContainerLayout {
     byte[] bytes = input.readNBytes(byteCount);
     input.reset();
     return new String(bytes, StandardCharsets.ISO_8859_1);
-  }
-
-  private static boolean endsInsidePacket(String header, long fileBytes) {
-    for (int packetBytes : TS_PACKET_SIZES) {
-      int offset = packetBytes == 192 ? 4 : 0;
-      if (header.length() == HEADER_BYTES
-          && IntStream.range(0, HEADER_BYTES / packetBytes)
-              .allMatch(index -> header.charAt(offset + index * packetBytes) == TS_SYNC_BYTE)) {
-        return fileBytes % packetBytes != 0;
-      }
-    }
-    return false;
   }
 }

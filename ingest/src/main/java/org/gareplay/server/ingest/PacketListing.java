@@ -79,7 +79,7 @@ final class PacketListing {
     return declaredUs;
   }
 
-  /** Returns the latest timestamp of any track. */
+  /** Returns the latest end of a packet in any track. */
   long getEndUs() {
     return endUs;
   }
@@ -167,15 +167,18 @@ final class PacketListing {
       fields.putIfAbsent(parts[0], parts[parts.length - 1]);
     }
     if (line.startsWith("packet|")) {
-      endUs = Math.max(endUs, parseTimeUs(fields, "pts_time"));
+      long decodeUs = parseTimeUs(fields, "dts_time");
+      long presentationUs = parseTimeUs(fields, "pts_time");
+      long durationUs = Math.max(0, parseTimeUs(fields, "duration_time"));
+      endUs = Math.max(endUs, Math.max(decodeUs, presentationUs) + durationUs);
       String flags = fields.getOrDefault("flags", "");
       getTrack(fields.getOrDefault("stream_index", ""))
           .addPacket(
               new PacketTrack.Packet(
                   packetCount++,
-                  parseTimeUs(fields, "dts_time"),
-                  parseTimeUs(fields, "pts_time"),
-                  Math.max(0, parseTimeUs(fields, "duration_time")),
+                  decodeUs,
+                  presentationUs,
+                  durationUs,
                   line.contains("codec_type=video")
                       && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
                   flags.contains("K"),

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +24,8 @@ class CompletenessTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"mp4 -movflags faststart", "matroska", "mpegts", "flv", "vob -c:a mp2"})
+  @ValueSource(
+      strings = {"mp4 -movflags faststart", "matroska", "mpegts", "flv", "vob -c:a mp2", "asf"})
   void failsAfterTheVideoOfATruncatedFile(String muxer) throws IOException {
     Path file = createFile(1, "-f " + muxer);
     byte[] bytes = Files.readAllBytes(file);
@@ -38,7 +40,11 @@ class CompletenessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"matroska -cluster_time_limit 100,is damaged", "mp4,video that cannot be decoded"})
+  @CsvSource({
+    "matroska -cluster_time_limit 100,is damaged",
+    "avi -c:v mjpeg -c:a pcm_s16le,is damaged",
+    "mp4,video that cannot be decoded"
+  })
   void failsIfTheMiddleOfAFileIsOverwritten(String muxer, String expectedMessage)
       throws IOException {
     Path file = createFile(2, "-f " + muxer);
@@ -46,6 +52,17 @@ class CompletenessTest {
     Arrays.fill(bytes, bytes.length * 4 / 10, bytes.length * 6 / 10, (byte) 0);
 
     assertThat(findLoss(Files.write(file, bytes))).contains(expectedMessage);
+  }
+
+  /** An interrupted download leaves such a file if its size was allocated first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"matroska", "avi -c:v mjpeg -c:a pcm_s16le"})
+  void failsIfTheEndOfAFileIsZeros(String muxer) throws IOException {
+    Path file = createFile(2, "-f " + muxer);
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, bytes.length * 6 / 10, bytes.length, (byte) 0);
+
+    assertThat(findLoss(Files.write(file, bytes))).contains("is damaged");
   }
 
   @ParameterizedTest
@@ -85,11 +102,24 @@ class CompletenessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"mp4", "mp4 -movflags frag_keyframe+empty_moov", "matroska", "avi", "flv"})
-  void publishesEachFileOfAConcatenation(String muxer) throws IOException {
-    Path file = createFile(1, "-f " + muxer);
-    Files.write(file, Files.readAllBytes(file), StandardOpenOption.APPEND);
+  @CsvSource({
+    "mp4,",
+    "mp4 -movflags frag_keyframe+empty_moov,",
+    "matroska,",
+    "avi,",
+    "flv,",
+    "asf -c:a pcm_s16le,",
+    "ogg -c:v libtheora -q:v 8 -c:a flac,",
+    "mp4,mpegts",
+    "matroska,mp4",
+    "avi,matroska -live 1",
+    "flv,vob -c:a mp2"
+  })
+  void publishesEachFileOfAConcatenation(String muxer, @Nullable String otherMuxer)
+      throws IOException {
+    byte[] second =
+        Files.readAllBytes(createFile(1, "-f " + (otherMuxer == null ? muxer : otherMuxer)));
+    Path file = Files.write(createFile(1, "-f " + muxer), second, StandardOpenOption.APPEND);
 
     Path output = TestVideos.saveRecording(directory, TestVideos.publishRecording(file.toString()));
 
