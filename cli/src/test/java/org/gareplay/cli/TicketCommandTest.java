@@ -147,6 +147,20 @@ class TicketCommandTest {
   }
 
   @Test
+  void shouldNotTakeAPrintedBlockWithoutItsRowForAnIndex() throws Exception {
+    List<String> tokens =
+        issueTokens(
+            "Block;Row;Seat;venue_block;venue_seat\n0;A;1;0;0\n5;B;7;0;1\n", "ticket", "issue");
+
+    assertThat(revokeSeat("--block=0 --seat=1").output()).contains("\"invalid\":1");
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(200);
+
+    assertThat(revokeSeat("--seats=" + writeFile("venue_block,venue_seat\n0,1\n")).exitCode())
+        .isZero();
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(401);
+  }
+
+  @Test
   void shouldRevokeBothTicketsOfARowOfSeveralLetters() throws Exception {
     String seats = "Block;Row;Seat\n0;A;1\n0;AA;1\n0;AB;1\n0;AAA;1\n";
     List<String> tokens = new ArrayList<>(issueTokens(seats, "ticket", "issue"));

@@ -20,7 +20,9 @@ record SeatView(Map<String, @Nullable Object> fields) {
       if (name != null) {
         index.findSeats(name).forEach(seats::add);
       }
-      if (numberedSeat != null && index.containsSeat(numberedSeat)) {
+      // A printed name with an error, such as an omitted row, can be the indexes of another seat.
+      boolean mayBeMistyped = name != null && seats.isEmpty() && index.isRenumbered(name.block());
+      if (numberedSeat != null && index.containsSeat(numberedSeat) && !mayBeMistyped) {
         seats.add(numberedSeat);
       }
       return seats;

@@ -2,8 +2,10 @@ package org.gareplay.server.origin.state;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Seat;
 import org.gareplay.server.origin.entry.IssuedSeat;
@@ -18,6 +20,8 @@ public final class SeatIndex {
   /** A seat with a stand or a tier is also under the key without its block. */
   private final Map<Key, List<IssuedSeat>> seatsByKey = new HashMap<>();
 
+  private final Set<String> renumberedBlocks = new HashSet<>();
+
   public void addSeat(IssuedSeat issued) {
     if (containsName(issued)) {
       return;
@@ -26,6 +30,12 @@ public final class SeatIndex {
     SeatName name = issued.name();
     if (name.seat().isEmpty()) {
       return;
+    }
+    Seat seat = issued.seat();
+    if (!name.block().equals(String.valueOf(seat.block()))
+        || !name.seat().equals(String.valueOf(seat.number()))
+        || (seat.row() == 0 && !name.row().isEmpty())) {
+      renumberedBlocks.add(name.block());
     }
     addKey(name.block(), issued);
     if (!name.block().isEmpty() && !(name.stand().isEmpty() && name.tier().isEmpty())) {
@@ -46,6 +56,11 @@ public final class SeatIndex {
 
   public boolean containsSeat(Seat seat) {
     return seat.equals(seatsByPhoneId.get(seat.getSeasonPhoneId()));
+  }
+
+  /** Returns whether {@code block} is printed on a ticket that is derived from other numbers. */
+  public boolean isRenumbered(String block) {
+    return renumberedBlocks.contains(block);
   }
 
   /** Throws if the ticket of {@code seat} would also be that of another seat. */
