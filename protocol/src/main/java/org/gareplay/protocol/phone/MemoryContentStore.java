@@ -2,11 +2,12 @@ package org.gareplay.protocol.phone;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.gareplay.protocol.collection.LongMap;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ContentStore} on the heap. */
 public final class MemoryContentStore implements ContentStore {
-  private final Map<Long, byte[]> contents = new LinkedHashMap<>();
+  private final LongMap<byte[]> contents = new LongMap<>();
 
   @Override
   public void putContent(long generationId, byte[] content) {
@@ -26,7 +27,11 @@ public final class MemoryContentStore implements ContentStore {
   @Override
   public Map<Long, Integer> listContents() {
     Map<Long, Integer> sizes = new LinkedHashMap<>();
-    contents.forEach((generationId, content) -> sizes.put(generationId, content.length));
+    contents.visitEntries(
+        (generationId, content) -> {
+          sizes.put(generationId, content.length);
+          return true;
+        });
     return sizes;
   }
 }

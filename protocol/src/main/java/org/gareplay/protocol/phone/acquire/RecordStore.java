@@ -438,18 +438,14 @@ public final class RecordStore {
     for (Directory.Entry stream : directory.streams()) {
       if (update.getRank(stream.streamId()) < 0) {
         latestManifests.remove(stream.streamId());
-        removeSegmentsFrom(new SegmentId(stream.streamId(), 0));
+        cache.removeSegmentsFrom(new SegmentId(stream.streamId(), 0));
       }
     }
   }
 
-  private void removeSegmentsFrom(SegmentId first) {
-    new ArrayList<>(cache.listSegmentsFrom(first)).forEach(cache::removeSegment);
-  }
-
   private void removeWithdrawnUpload(ClipEntry clip) {
     if (clip.withdrawn() && directory.getRank(clip.streamId()) < 0) {
-      removeSegmentsFrom(clip.firstSegment());
+      cache.removeSegmentsFrom(clip.firstSegment());
     }
   }
 
@@ -460,10 +456,10 @@ public final class RecordStore {
     }
     if (body instanceof GenerationAnnouncement announcement) {
       return cache.findGeneration(announcement.generation().id()) == null
-          && findManifest(announcement.generation().segment()) == null;
+          && cache.findManifestRecord(announcement.generation().segment()) == null;
     }
     if (body instanceof Manifest manifest) {
-      return findManifest(manifest.segment()) == null;
+      return cache.findManifestRecord(manifest.segment()) == null;
     }
     if (body instanceof Timeline timeline) {
       return timeline.timeMs() > timelineMs && hasCurrentMatch();
@@ -530,11 +526,6 @@ public final class RecordStore {
     return false;
   }
 
-  private @Nullable SignedRecord findManifest(SegmentId id) {
-    SegmentState segment = cache.findSegment(id);
-    return segment == null ? null : segment.manifestRecord;
-  }
-
   /** An unused number is answered with the manifest after the gap, which proves the gap. */
   private @Nullable SignedRecord findCoveringManifest(RecordKey key) {
     Manifest covering = cache.findManifestFor(key.getSegment());
@@ -542,7 +533,7 @@ public final class RecordStore {
       return null;
     }
     if (key.kind() == RecordKey.Kind.MANIFEST && !key.getSegment().precedes(covering.segment())) {
-      return findManifest(key.getSegment());
+      return cache.findManifestRecord(key.getSegment());
     }
     SegmentState best = cache.findBestRendition(covering.segment());
     if (best != null && best.manifestRecord != null) {

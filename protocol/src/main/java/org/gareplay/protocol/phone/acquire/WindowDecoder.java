@@ -131,6 +131,8 @@ final class WindowDecoder {
     this.timer = timer;
     this.cache = cache;
     this.listener = listener;
+    cache.addReferenceSource(
+        action -> windows.forEach(window -> window.generations.forEach(action)));
   }
 
   AddResult addSymbol(GenerationState newest, WindowSymbol symbol) {

@@ -87,6 +87,7 @@ final class SendQueue {
     this.sender = sender;
     this.asHead = asHead;
     recoder = new SymbolRecoder(engine, timer, random, counters, cache, receiver);
+    cache.addReferenceSource(action -> entries.forEach(entry -> action.accept(entry.generation)));
   }
 
   /** Sets what runs for each frame that is marked with a {@link RateStep}. */

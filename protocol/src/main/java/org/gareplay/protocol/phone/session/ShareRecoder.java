@@ -48,6 +48,7 @@ final class ShareRecoder {
     this.sender = sender;
     this.cache = cache;
     this.relay = relay;
+    cache.addReferenceSource(frameCounts.keySet()::forEach);
   }
 
   void setRunning(boolean running) {

@@ -6,7 +6,10 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
-/** What one phone knows and holds of one authenticated generation. */
+/**
+ * What one phone knows and holds of one authenticated generation. A class that keeps a reference
+ * between calls registers it with {@link SegmentCache#addReferenceSource}.
+ */
 public final class GenerationState {
   /** A head recodes an incomplete generation while it holds this many symbols per recoded one. */
   private static final int HELD_PER_RECODED_COUNT = 3;
@@ -73,7 +76,7 @@ public final class GenerationState {
   /** The symbols beyond full rank that failed joint decodes have shown to be needed. */
   public int surplusCount;
 
-  public Need need = new Need();
+  public final Need need = new Need();
 
   public GenerationState(GenerationInfo info, SegmentState segment, SignedRecord record) {
     this.info = info;

@@ -30,4 +30,22 @@ public final class Need {
     requestedDeficit = Integer.MAX_VALUE;
     stallCount = 0;
   }
+
+  /** Starts all steps anew. */
+  void resetRequests() {
+    resetRadioRequests();
+    towerDueUs = Times.NEVER_US;
+    towerRequestCount = 0;
+    answered = false;
+  }
+
+  boolean isInitial() {
+    return radioDueUs == Times.FOREVER_US
+        && requestedAtUs == Times.NEVER_US
+        && requestedDeficit == Integer.MAX_VALUE
+        && stallCount == 0
+        && towerDueUs == Times.NEVER_US
+        && towerRequestCount == 0
+        && !answered;
+  }
 }

@@ -1,20 +1,13 @@
 package org.gareplay.protocol.phone.store;
 
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
@@ -41,7 +34,10 @@ public final class SegmentCache {
    */
   private static final long MAX_EMPTY_MS = MAX_INDEXED_MS / 4;
 
-  private static final int RECENT_LOOKUP_COUNT = 32;
+  /** How far {@link #listRecentGenerations} can look back. Older generations may be packed. */
+  public static final long MAX_RECENT_AGE_US = 4_000_000;
+
+  private static final long PACK_INTERVAL_US = 1_000_000;
 
   /** Inactive generations keep this much, 4 s at 4 Mbit/s, so that a request needs only repair. */
   private static final int MAX_RETAINED_BYTES = 2_000_000;
@@ -49,29 +45,26 @@ public final class SegmentCache {
   /** A generation that is not needed becomes inactive this long after its last progress. */
   private static final long ACTIVE_TIMEOUT_US = 6_000_000;
 
-  private final PhoneConfig config;
+  /** Lists the generations that a class references between calls. */
+  public interface ReferenceSource {
+    void forEachGeneration(Consumer<GenerationState> action);
+  }
+
   private final ContentEngine engine;
   private final LocalTimer timer;
   private final ProtocolClock clock;
   private final Counters counters;
   private final Locality locality;
-  private final ContentStore store;
   private final ContentKeys keys;
   private final Predicate<SegmentId> isNeeded;
-  private final Map<SegmentId, SegmentState> segments = new HashMap<>();
-  private final SegmentQuota heldSegments = new SegmentQuota(MAX_INDEXED_MS);
-  private final SegmentQuota emptySegments = new SegmentQuota(MAX_EMPTY_MS);
-  private final NavigableMap<SegmentId, SegmentState> sortedSegments = new TreeMap<>();
-  private final Map<Long, GenerationState> generations = new HashMap<>();
+  private final SegmentIndex segments = new SegmentIndex();
+  private final ContentIndex contents;
+  private final GenerationIndex generations;
+  private final SegmentQuota heldSegments = new SegmentQuota(1, MAX_INDEXED_MS);
+  private final SegmentQuota emptySegments = new SegmentQuota(2, MAX_EMPTY_MS);
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
-  private final Map<Long, Integer> contentSizes;
-
-  /** Indexed by the low bits of the identifier, which is a hash. */
-  private final @Nullable GenerationState[] recentGenerations =
-      new GenerationState[RECENT_LOOKUP_COUNT];
-
-  private long contentBytes;
+  private long packDueUs = Times.NEVER_US;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
   public SegmentCache(
@@ -84,33 +77,56 @@ public final class SegmentCache {
       ContentStore store,
       ContentKeys keys,
       Predicate<SegmentId> isNeeded) {
-    this.config = config;
     this.engine = engine;
     this.timer = timer;
     this.clock = clock;
     this.counters = counters;
     this.locality = locality;
-    this.store = store;
     this.keys = keys;
     this.isNeeded = isNeeded;
-    contentSizes = new LinkedHashMap<>(store.listContents());
-    contentBytes = contentSizes.values().stream().mapToLong(Integer::longValue).sum();
+    contents = new ContentIndex(store, config.cacheBytes());
+    generations = new GenerationIndex(segments, contents);
+    generations.addReferenceSource(retainedGenerations::forEach);
+  }
+
+  /** Keeps the generations of {@code source} from being packed, and so replaced by copies. */
+  public void addReferenceSource(ReferenceSource source) {
+    generations.addReferenceSource(source);
   }
 
   public @Nullable SegmentState findSegment(SegmentId id) {
-    return segments.get(id);
+    SegmentState segment = segments.findSegment(id);
+    return segment == null ? null : generations.unpackSegment(segment);
+  }
+
+  public @Nullable SignedRecord findManifestRecord(SegmentId id) {
+    SegmentState segment = segments.findSegment(id);
+    return segment == null ? null : segment.manifestRecord;
   }
 
   /** Returns the known segments of the stream from the number of {@code id} on, in order. */
-  public Collection<SegmentState> listSegmentsFrom(SegmentId id) {
-    return sortedSegments.subMap(id.withRendition(0), id.withNumber(Integer.MAX_VALUE)).values();
+  public Iterable<SegmentState> listSegmentsFrom(SegmentId id) {
+    List<SegmentState> indexed = segments.listSegments(id, Integer.MAX_VALUE);
+    return new AbstractList<SegmentState>() {
+      @Override
+      public SegmentState get(int index) {
+        return generations.unpackSegment(indexed.get(index));
+      }
+
+      @Override
+      public int size() {
+        return indexed.size();
+      }
+    };
   }
 
   /** Returns the known renditions of the number of {@code id}, best first. */
-  public Collection<SegmentState> listRenditions(SegmentId id) {
-    return sortedSegments
-        .subMap(id.withRendition(0), id.withRendition(StreamFormat.MAX_RENDITION_COUNT))
-        .values();
+  public List<SegmentState> listRenditions(SegmentId id) {
+    List<SegmentState> renditions = segments.listSegments(id, id.number());
+    for (int index = 0; index < renditions.size(); index++) {
+      generations.unpackSegment(renditions.get(index));
+    }
+    return renditions;
   }
 
   /**
@@ -134,28 +150,11 @@ public final class SegmentCache {
 
   /** Returns any rendition's manifest that {@linkplain Manifest#covers covers} the number. */
   public @Nullable Manifest findManifestFor(SegmentId id) {
-    SegmentState exact = segments.get(id);
-    if (exact != null && exact.manifestRecord != null) {
-      return exact.getManifest();
-    }
-    for (SegmentState segment : listSegmentsFrom(id)) {
-      Manifest manifest = segment.getManifest();
-      if (manifest != null) {
-        return manifest.covers(id) ? manifest : null;
-      }
-    }
-    return null;
+    return segments.findManifestFor(id);
   }
 
   public @Nullable GenerationState findGeneration(long generationId) {
-    // Consecutive frames mostly belong to the same few generations.
-    int index = (int) generationId & (RECENT_LOOKUP_COUNT - 1);
-    GenerationState generation = recentGenerations[index];
-    if (generation == null || generation.id != generationId) {
-      generation = generations.get(generationId);
-      recentGenerations[index] = generation;
-    }
-    return generation;
+    return generations.findGeneration(generationId);
   }
 
   /**
@@ -176,7 +175,7 @@ public final class SegmentCache {
     int index = generation.info.index();
     SegmentId id = generation.segment.id;
     SegmentState segment =
-        index > 0 ? generation.segment : segments.get(id.withNumber(id.number() - 1));
+        index > 0 ? generation.segment : findSegment(id.withNumber(id.number() - 1));
     if (segment == null || (index == 0 && segment.manifestRecord == null)) {
       return null;
     }
@@ -196,10 +195,20 @@ public final class SegmentCache {
 
   /**
    * Returns the generations that became active or progressed after {@code sinceUs}, newest first.
+   *
+   * @param sinceUs at most {@link #MAX_RECENT_AGE_US} ago
    */
   public List<GenerationState> listRecentGenerations(long sinceUs) {
-    List<GenerationState> recent = new ArrayList<>(generations.values());
-    recent.removeIf(generation -> generation.progressAtUs <= sinceUs);
+    if (timer.getNowUs() - sinceUs > MAX_RECENT_AGE_US) {
+      throw new IllegalArgumentException("sinceUs " + sinceUs + " exceeds MAX_RECENT_AGE_US");
+    }
+    List<GenerationState> recent = new ArrayList<>();
+    generations.forEachUnpacked(
+        generation -> {
+          if (generation.progressAtUs > sinceUs) {
+            recent.add(generation);
+          }
+        });
     recent.sort(
         Comparator.comparingLong((GenerationState generation) -> -generation.activatedAtUs)
             .thenComparingLong(generation -> generation.info.id()));
@@ -208,12 +217,12 @@ public final class SegmentCache {
 
   /** Registers a generation from a verified record. */
   public GenerationState addGeneration(GenerationInfo info, SignedRecord record) {
-    GenerationState generation = generations.get(info.id());
+    GenerationState generation = findGeneration(info.id());
     if (generation == null) {
       generation = new GenerationState(info, getOrAddSegment(info.segment()), record);
-      generation.complete = contentSizes.containsKey(info.id());
+      generation.complete = contents.containsContent(info.id());
       generation.segment.generations.add(generation);
-      generations.put(info.id(), generation);
+      generations.addGeneration(generation);
       activateGeneration(generation);
       accountSegment(generation.segment, generation.complete);
     }
@@ -240,13 +249,13 @@ public final class SegmentCache {
   }
 
   private SegmentState getOrAddSegment(SegmentId id) {
-    SegmentState segment = segments.get(id);
+    SegmentState segment = findSegment(id);
     if (segment == null) {
       segment = new SegmentState(id);
       emptySegments.listExcess(isNeeded).forEach(this::removeSegment);
       heldSegments.listExcess(isNeeded).forEach(this::removeSegment);
-      segments.put(id, segment);
-      sortedSegments.put(id, segment);
+      segments.addSegment(segment);
+      generations.addSegment(segment);
     }
     return segment;
   }
@@ -259,22 +268,26 @@ public final class SegmentCache {
 
   /** Removes all known segments with their content. */
   public void clear() {
-    new ArrayList<>(sortedSegments.values()).forEach(this::removeSegment);
+    segments.copySegments().forEach(this::removeSegment);
+  }
+
+  /** Removes the segments of the stream from the number of {@code first} on, with their content. */
+  public void removeSegmentsFrom(SegmentId first) {
+    new ArrayList<>(segments.listSegments(first, Integer.MAX_VALUE)).forEach(this::removeSegment);
   }
 
   /** Forgets the manifests that match {@code filter}, but keeps their generations. */
   public void removeManifests(Predicate<SignedRecord> filter) {
-    for (SegmentState segment : segments.values()) {
+    for (SegmentState segment : segments.copySegments()) {
       if (segment.manifestRecord != null && filter.test(segment.manifestRecord)) {
-        segment.manifestRecord = null;
+        generations.unpackSegment(segment).manifestRecord = null;
       }
     }
   }
 
-  public void removeSegment(SegmentState segment) {
-    segment.generations.forEach(this::removeGeneration);
-    segments.remove(segment.id);
-    sortedSegments.remove(segment.id);
+  private void removeSegment(SegmentState segment) {
+    generations.unpackSegment(segment).generations.forEach(this::removeGeneration);
+    segments.removeSegment(segment);
     heldSegments.removeSegment(segment);
     emptySegments.removeSegment(segment);
   }
@@ -282,10 +295,9 @@ public final class SegmentCache {
   private void removeGeneration(GenerationState generation) {
     removeContent(generation.info.id());
     generation.buffer = null;
-    generations.remove(generation.info.id());
+    generations.removeGeneration(generation);
     activeGenerations.remove(generation);
     retainedGenerations.remove(generation);
-    Arrays.fill(recentGenerations, null);
   }
 
   public void activateGeneration(GenerationState generation) {
@@ -299,7 +311,7 @@ public final class SegmentCache {
     }
   }
 
-  /** Deactivates the generations that are neither progressing nor needed. */
+  /** Deactivates the generations that are neither progressing nor needed, and packs idle ones. */
   public void expireGenerations() {
     activeGenerations.removeIf(
         generation -> {
@@ -307,11 +319,15 @@ public final class SegmentCache {
               ? generation.complete || !isNeeded.test(generation.segment.id)
               : generation.complete && generation.assessed) {
             generation.active = false;
-            generation.need = new Need();
+            generation.need.resetRequests();
             retainOrReleaseSymbols(generation);
           }
           return !generation.active;
         });
+    if (timer.getNowUs() >= packDueUs) {
+      packDueUs = timer.getNowUs() + PACK_INTERVAL_US;
+      generations.packSegments(timer.getNowUs() - MAX_RECENT_AGE_US);
+    }
   }
 
   private void retainOrReleaseSymbols(GenerationState generation) {
@@ -331,30 +347,19 @@ public final class SegmentCache {
     generation.complete = true;
     generation.verified = true;
     accountSegment(generation.segment, true);
-    store.putContent(generation.info.id(), content);
-    contentSizes.put(generation.info.id(), content.length);
-    contentBytes += content.length;
-    long excessBytes = contentBytes - config.cacheBytes();
-    List<Long> evictedIds = new ArrayList<>();
-    for (Iterator<Map.Entry<Long, Integer>> iterator = contentSizes.entrySet().iterator();
-        excessBytes > 0 && iterator.hasNext(); ) {
-      Map.Entry<Long, Integer> entry = iterator.next();
-      GenerationState oldest = generations.get(entry.getKey());
-      if (oldest == null || !isNeeded.test(oldest.segment.id)) {
-        evictedIds.add(entry.getKey());
-        excessBytes -= entry.getValue();
-      }
-    }
-    evictedIds.forEach(this::removeContent);
+    contents.putContent(generation.info, content);
+    contents.listExcess(this::isContentNeeded).forEach(this::removeContent);
+  }
+
+  private boolean isContentNeeded(long generationId) {
+    GenerationState generation = findGeneration(generationId);
+    return generation != null && isNeeded.test(generation.segment.id);
   }
 
   private void removeContent(long generationId) {
-    Integer size = contentSizes.remove(generationId);
-    if (size != null) {
-      contentBytes -= size;
-      store.removeContent(generationId);
-    }
-    GenerationState generation = generations.get(generationId);
+    // The lookup comes first, because it finds a packed generation through its content.
+    GenerationState generation = findGeneration(generationId);
+    contents.removeContent(generationId);
     if (generation != null) {
       generation.complete = false;
     }
@@ -364,7 +369,7 @@ public final class SegmentCache {
    * Returns verified content. If the store lost or damaged it, the generation is incomplete again.
    */
   public byte @Nullable [] loadContent(GenerationState generation) {
-    byte[] content = store.getContent(generation.info.id());
+    byte[] content = contents.getContent(generation.info.id());
     if (content != null
         && content.length == generation.info.length()
         && (generation.verified || generation.info.matchesContent(content))) {
@@ -385,20 +390,20 @@ public final class SegmentCache {
     if (manifest == null || key == null) {
       return null;
     }
-    List<byte[]> contents = new ArrayList<>();
+    List<byte[]> parts = new ArrayList<>();
     for (GenerationState generation : segment.generations) {
       if (!keyLayerOnly || generation.info.keyLayer()) {
         byte[] content = loadContent(generation);
         if (content == null) {
           return null;
         }
-        contents.add(content);
+        parts.add(content);
       }
     }
     byte[] bytes =
         keyLayerOnly
-            ? engine.assembleKeyLayer(manifest, key, contents)
-            : engine.assembleSegment(manifest, key, contents);
+            ? engine.assembleKeyLayer(manifest, key, parts)
+            : engine.assembleSegment(manifest, key, parts);
     if (bytes == null) {
       counters.increment("segment_hash_mismatches");
       segment.generations.forEach(generation -> generation.verified = false);

@@ -14,7 +14,10 @@ public final class SegmentState {
   public final SegmentId id;
 
   /** The announced generations; once the manifest is known, exactly its generations in order. */
-  public final List<GenerationState> generations = new ArrayList<>();
+  public List<GenerationState> generations = new ArrayList<>(2);
+
+  /** Replaces {@link #generations} while the segment is idle. The cache returns no such segment. */
+  byte @Nullable [] packedGenerations;
 
   public @Nullable SignedRecord manifestRecord;
 
@@ -23,6 +26,12 @@ public final class SegmentState {
 
   /** The local time of the playout deadline. */
   long liveUntilUs = Times.FOREVER_US;
+
+  // The entry in a SegmentQuota.
+  byte quotaId = SegmentQuota.NO_QUOTA_ID;
+  char quotaMs;
+  @Nullable SegmentState older;
+  @Nullable SegmentState newer;
 
   public SegmentState(SegmentId id) {
     this.id = id;
@@ -49,7 +58,12 @@ public final class SegmentState {
 
   /** Returns whether a member is known to hold any of its generations. */
   boolean isOffered() {
-    return generations.stream().anyMatch(generation -> generation.relay.getRelayId() >= 0);
+    for (GenerationState generation : generations) {
+      if (generation.relay.getRelayId() >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the share of the known generations' symbols that is held. */

@@ -1,0 +1,127 @@
+package org.gareplay.protocol.collection;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map with {@code long} keys that iterates in insertion order. An entry takes about 21 bytes, and
+ * no object of its own; see journal/phone-memory.md.
+ */
+public final class LongMap<V> {
+  private static final int MIN_CAPACITY = 4;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** Receives entries, and must not modify the map. */
+  public interface Visitor<V> {
+    /** Returns whether the iteration continues. */
+    boolean visitEntry(long key, V value);
+  }
+
+  // The entries in insertion order. A removed one has a null value until the next compaction.
+  private long[] keys = new long[MIN_CAPACITY];
+  private @Nullable Object[] values = new Object[MIN_CAPACITY];
+
+  /** A hash table with linear probing, of entry indexes plus 1. A free slot is 0. */
+  private int[] slots = createSlots(MIN_CAPACITY);
+
+  private int startIndex;
+  private int endIndex;
+
+  public boolean containsKey(long key) {
+    return slots[findSlot(key)] != 0;
+  }
+
+  public @Nullable V get(long key) {
+    int index = slots[findSlot(key)] - 1;
+    return index < 0 ? null : getValue(index);
+  }
+
+  /** Adds the newest entry, or replaces a value without changing the order. */
+  public void put(long key, V value) {
+    int slot = findSlot(key);
+    if (slots[slot] == 0) {
+      if (endIndex == keys.length) {
+        compactEntries();
+        slot = findSlot(key);
+      }
+      keys[endIndex++] = key;
+      slots[slot] = endIndex;
+    }
+    values[slots[slot] - 1] = value;
+  }
+
+  public @Nullable V remove(long key) {
+    int index = slots[findSlot(key)] - 1;
+    if (index < 0) {
+      return null;
+    }
+    V value = getValue(index);
+    values[index] = null;
+    while (startIndex < endIndex && values[startIndex] == null) {
+      startIndex++;
+    }
+    return value;
+  }
+
+  /** Visits the entries, oldest first. */
+  public void visitEntries(Visitor<V> visitor) {
+    for (int index = startIndex; index < endIndex; index++) {
+      V value = getValue(index);
+      if (value != null && !visitor.visitEntry(keys[index], value)) {
+        return;
+      }
+    }
+  }
+
+  public void forEachValue(Consumer<V> action) {
+    visitEntries(
+        (key, value) -> {
+          action.accept(value);
+          return true;
+        });
+  }
+
+  @SuppressWarnings("unchecked") // Only put stores values.
+  private @Nullable V getValue(int index) {
+    return (V) values[index];
+  }
+
+  /** Returns the slot of {@code key}, or the free one that it would take. */
+  private int findSlot(long key) {
+    int slot = (int) (((key * HASH_MULTIPLIER) >>> 32) * slots.length >>> 32);
+    while (slots[slot] != 0 && (keys[slots[slot] - 1] != key || values[slots[slot] - 1] == null)) {
+      slot = slot + 1 == slots.length ? 0 : slot + 1;
+    }
+    return slot;
+  }
+
+  /** Drops the removed entries, and leaves room for at least a fifth as many as remain. */
+  private void compactEntries() {
+    int count = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      if (values[index] != null) {
+        keys[count] = keys[index];
+        values[count++] = values[index];
+      }
+    }
+    Arrays.fill(values, count, endIndex, null);
+    startIndex = 0;
+    endIndex = count;
+    int capacity = MIN_CAPACITY + count + count / 3;
+    if (keys.length <= count + count / 5 || keys.length > 2 * capacity) {
+      keys = Arrays.copyOf(keys, capacity);
+      values = Arrays.copyOf(values, capacity);
+      slots = createSlots(capacity);
+    } else {
+      Arrays.fill(slots, 0);
+    }
+    for (int index = 0; index < count; index++) {
+      slots[findSlot(keys[index])] = index + 1;
+    }
+  }
+
+  private static int[] createSlots(int capacity) {
+    return new int[capacity + capacity / 2];
+  }
+}

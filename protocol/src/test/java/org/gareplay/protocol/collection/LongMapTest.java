@@ -1,0 +1,49 @@
+package org.gareplay.protocol.collection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LongMapTest {
+  private final LongMap<Integer> map = new LongMap<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 300})
+  void shouldMatchLinkedHashMapWhileGrowingAndShrinking(int keyCount) {
+    SplittableRandom random = new SplittableRandom(keyCount);
+    long[] keys = random.longs(keyCount).toArray();
+    keys[0] = 0;
+    Map<Long, Integer> expected = new LinkedHashMap<>();
+    for (int step = 0; step < 12_000; step++) {
+      long key = keys[random.nextInt(keyCount)];
+      if (random.nextInt(10) < (step / 2000 % 2 == 0 ? 9 : 1)) {
+        map.put(key, step);
+        expected.put(key, step);
+      } else {
+        assertThat(map.remove(key)).isEqualTo(expected.remove(key));
+      }
+      long otherKey = keys[random.nextInt(keyCount)];
+      assertThat(map.get(otherKey)).isEqualTo(expected.get(otherKey));
+      assertThat(map.containsKey(otherKey)).isEqualTo(expected.containsKey(otherKey));
+      List<Map.Entry<Long, Integer>> entries = new ArrayList<>();
+      map.visitEntries((entryKey, value) -> entries.add(Map.entry(entryKey, value)));
+      assertThat(entries).isEqualTo(List.copyOf(expected.entrySet()));
+    }
+  }
+
+  @Test
+  void shouldEndIterationWhenTheVisitorReturnsFalse() {
+    List.of(7, 3, 5).forEach(value -> map.put(value, value));
+    List<Integer> visited = new ArrayList<>();
+    map.visitEntries((key, value) -> visited.add(value) && value != 3);
+
+    assertThat(visited).containsExactly(7, 3);
+  }
+}
