@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone.acquire;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,51 +13,28 @@ import org.gareplay.protocol.phone.access.ContentKeys;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.store.ClipCatalogue;
-import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
-import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.KeyChain;
-import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
-import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies signed records, applies them, and finds them again for neighbours. */
+/** Applies new, verified records, and follows changes of the match and of its signing keys. */
 public final class RecordStore {
-  /** Radio records are ignored for the rest of a second after this many bad signatures in it. */
-  private static final int MAX_FAILURES_PER_SECOND = 200;
-
-  /** Lookups of unconfirmed clips use at most a fifth of a session's message allowance. */
-  private static final int LOOKUP_BATCH_SIZE = 4;
-
-  private static final long LOOKUP_INTERVAL_US = 100_000;
-
-  /** Leaves a third of a feedback frame for other records. */
-  private static final int ROTATION_BATCH_SIZE = 8;
-
-  /** The answers that a head queues at once. */
-  private static final int SCAN_BATCH_SIZE = 8;
-
-  /** Rejected records suggest another match once two timelines of this one have been missed. */
-  private static final long MATCH_SILENCE_US = 2_000_000;
-
   private final PhoneListener listener;
   private final LocalTimer timer;
   private final ProtocolClock clock;
-  private final Counters counters;
-
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final SymbolReceiver receiver;
@@ -66,7 +42,9 @@ public final class RecordStore {
   private final ContentKeys contentKeys;
   private final ClipCatalogue catalogue = new ClipCatalogue();
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
-  private KeyChain keys;
+  private final RecordVerifier verifier;
+  private final ClipEntries clips;
+  private final RecordFinder finder;
 
   /** Whether a grant has named the match. From then on, only an edge can name another. */
   private boolean matchConfirmed;
@@ -79,18 +57,9 @@ public final class RecordStore {
   private int revokedKeyCount;
   private int replacementCount;
   private int revocationCount;
-  private long acceptedAtUs = Times.NEVER_US;
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
   private @Nullable SignedRecord timelineRecord;
-  private long lookupDueUs = Times.NEVER_US;
-  private long failureSecond;
-  private int failureCount;
-
-  /** The key of the latest record that needed further rotations. */
-  private int claimedKeyIndex;
-
-  private boolean wrongKeyReported;
 
   public RecordStore(
       PhoneConfig config,
@@ -106,14 +75,15 @@ public final class RecordStore {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
-    this.counters = counters;
-
     this.cache = cache;
     this.requests = requests;
     this.receiver = receiver;
     this.contentKeys = contentKeys;
     ticket = config.ticket();
-    keys = new KeyChain(Hex.decode(config.originPublicKeyHex()), 0, engine);
+    KeyChain keys = new KeyChain(Hex.decode(config.originPublicKeyHex()), 0, engine);
+    verifier = new RecordVerifier(keys, listener, timer, counters, requests, contentKeys);
+    clips = new ClipEntries(catalogue, listener, timer, cache, requests, this::getDirectory);
+    finder = new RecordFinder(this, verifier, cache, requests);
   }
 
   public Directory getDirectory() {
@@ -142,25 +112,41 @@ public final class RecordStore {
     return catalogue;
   }
 
+  public ClipEntries getClipEntries() {
+    return clips;
+  }
+
+  @Nullable SignedRecord findTimelineAfter(long timeMs) {
+    return getTimeline().timeMs() > timeMs ? timelineRecord : null;
+  }
+
+  @Nullable SignedRecord findDirectoryAfter(long version) {
+    return directoryVersion > version ? directoryRecord : null;
+  }
+
+  @Nullable SignedRecord findLatestManifestRecord(int streamId) {
+    return latestManifests.get(streamId);
+  }
+
   public @Nullable Manifest findLatestManifest(int streamId) {
-    SignedRecord record = latestManifests.get(streamId);
+    SignedRecord record = findLatestManifestRecord(streamId);
     return record == null ? null : (Manifest) record.getBody();
   }
 
   public UplinkMessage.RecordVersions getVersions(int streamId) {
     Manifest latest = findLatestManifest(streamId);
     return new UplinkMessage.RecordVersions(
-        keys.getSettledCount(),
+        verifier.getKeys().getSettledCount(),
         directoryVersion,
         hasCurrentMatch() ? catalogue.getSequence() : 0,
         latest == null ? -1 : latest.segment().number(),
         timelineMs,
-        keys.getMatchId(),
-        contentKeys.getEpoch(keys.getMatchId()));
+        verifier.getKeys().getMatchId(),
+        contentKeys.getEpoch(verifier.getKeys().getMatchId()));
   }
 
   private boolean hasCurrentMatch() {
-    return directory.matchId() == keys.getMatchId();
+    return directory.matchId() == verifier.getKeys().getMatchId();
   }
 
   /** Returns whether the phone has the keys of a new match, but the records of the previous one. */
@@ -178,6 +164,7 @@ public final class RecordStore {
 
   /** Every overheard copy of a record is compared with these fields, and most need no more. */
   private void updateVersions() {
+    KeyChain keys = verifier.getKeys();
     if (keys.getReplacementCount() > replacementCount) {
       directoryRecord = null;
       timelineRecord = null;
@@ -198,11 +185,7 @@ public final class RecordStore {
     contentKeys.clearRequiredEpoch();
     latestManifests.values().removeIf(isRevoked);
     cache.removeManifests(isRevoked);
-    catalogue.revokeEntries(isRevoked, this::reportUnconfirmed);
-  }
-
-  private void reportUnconfirmed(String clip) {
-    listener.onClipConfirmationChanged(clip, false);
+    clips.revokeEntries(isRevoked);
   }
 
   /** Returns how often the records of a signing key have become void. */
@@ -210,8 +193,9 @@ public final class RecordStore {
     return revocationCount;
   }
 
-  private boolean isValid(@Nullable SignedRecord record) {
-    return record != null && !(revokedKeyCount > 0 && keys.isRevoked(record));
+  /** Returns false for a missing record, and for one under a revoked key. */
+  boolean isValid(@Nullable SignedRecord record) {
+    return record != null && !(revokedKeyCount > 0 && verifier.getKeys().isRevoked(record));
   }
 
   /** An edge that is cut from the origin may still serve an earlier match. */
@@ -237,7 +221,7 @@ public final class RecordStore {
     if (grant == null) {
       return false;
     }
-    if (grant.matchId() != keys.getMatchId()) {
+    if (grant.matchId() != verifier.getKeys().getMatchId()) {
       if (!mayReplaceMatch(stale)) {
         return false;
       }
@@ -245,7 +229,7 @@ public final class RecordStore {
     }
     matchConfirmed = true;
     contentKeys.addGrant(grant);
-    keys.confirmRotations(grant.signingKeys());
+    verifier.getKeys().confirmRotations(grant.signingKeys());
     updateVersions();
     return true;
   }
@@ -256,11 +240,8 @@ public final class RecordStore {
         record.getBody() instanceof Directory update
             ? update.version() > directory.version()
             : directoryRecord == null;
-    KeyChain candidate = keys.createChainFor(record.getMatchId());
     if (((fromEdge && mayReplaceMatch(edgeStale)) || (newer && !matchConfirmed))
-        && record.getKeyIndex() == 0
-        && canVerify(fromEdge)
-        && candidate.acceptRecord(record)) {
+        && verifier.isSignedByPinnedKey(record, fromEdge)) {
       replaceKeyChain(record.getMatchId());
       contentKeys.selectMatch(record.getMatchId());
       updateVersions();
@@ -271,7 +252,7 @@ public final class RecordStore {
     if (directory.matchId() != 0) {
       clock.reset();
     }
-    keys = keys.createChainFor(matchId);
+    verifier.selectMatch(matchId);
     replacementCount = 0;
     revokedKeyCount = 0;
   }
@@ -290,58 +271,8 @@ public final class RecordStore {
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.DIRECTORY, directoryVersion),
           RecordRequests.Route.RADIO_ONLY);
-    } else if (beacon.clipSequence() > catalogue.getSequence()) {
-      // The newest entry comes first, because it proves which others are missing.
-      if (catalogue.findRecord(beacon.clipSequence()) == null) {
-        requests.requestRecord(
-            new RecordKey(RecordKey.Kind.CLIP, beacon.clipSequence()),
-            RecordRequests.Route.RADIO_ONLY);
-      }
-      requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
-    }
-  }
-
-  /** Asks for the missing entries that may withdraw {@code clip}, and returns whether any exist. */
-  public boolean requestEntriesAfter(ClipEntry clip) {
-    return requestMissingEntries(clip.sequence(), RecordRequests.Route.TOWER_FIRST);
-  }
-
-  private boolean requestMissingEntries(int heldSequence, RecordRequests.Route route) {
-    int[] sequences =
-        catalogue.listMissingSequences(heldSequence).limit(LOOKUP_BATCH_SIZE).toArray();
-    for (int sequence : sequences) {
-      requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, sequence), route);
-    }
-    return sequences.length > 0;
-  }
-
-  /** Asks the edge for the current entries of clips that a missed entry may have withdrawn. */
-  public void lookUpUnconfirmedClips() {
-    if (catalogue.getUnconfirmedNames().isEmpty() || !timer.pollDeadline(lookupDueUs)) {
-      return;
-    }
-    catalogue.getUnconfirmedNames().stream().limit(LOOKUP_BATCH_SIZE).forEach(this::lookUpClip);
-    lookupDueUs = timer.getNowUs() + LOOKUP_INTERVAL_US;
-    timer.scheduleTimer(lookupDueUs);
-  }
-
-  /**
-   * Asks the edge for the current entry of a clip. A neighbour's copy could be outdated, so a phone
-   * without a tower link confirms a revoked one by fetching all later entries through the heads.
-   */
-  public void lookUpClip(String name) {
-    requests.requestRecord(RecordKey.forClipName(name), RecordRequests.Route.TOWER_ONLY);
-    if (catalogue.isRevoked(name) && !requests.isEdgeConnected()) {
-      for (SignedRecord record; (record = catalogue.pollScannedEntry()) != null; ) {
-        applyClipEntry(record);
-      }
-      catalogue
-          .listScanSequences(SCAN_BATCH_SIZE)
-          .forEach(
-              sequence ->
-                  requests.requestRecord(
-                      new RecordKey(RecordKey.Kind.CLIP, sequence),
-                      RecordRequests.Route.RADIO_ONLY));
+    } else {
+      clips.requestEntriesUpTo(beacon.clipSequence());
     }
   }
 
@@ -357,12 +288,11 @@ public final class RecordStore {
     if (!(isForeign(record) || isNew(record, fromEdge))) {
       return false;
     }
-    boolean verified = verifyRecord(record, fromEdge);
+    boolean verified = verifier.verifyRecord(record, fromEdge);
     updateVersions();
     if (!verified) {
       return false;
     }
-    acceptedAtUs = timer.getNowUs();
     contentKeys.onRecord(record);
     if (body instanceof Directory && isChangingMatch()) {
       clearMatch();
@@ -391,46 +321,18 @@ public final class RecordStore {
       directoryRecord = record;
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
-      if (isApplicable(record, clip, fromEdge)) {
-        applyClipEntry(record);
-      } else {
-        catalogue.addOlderEntry(record);
-      }
-      if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) {
-        requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
-      }
-    } else if (!fromEdge && claimedKeyIndex > keys.getRotations().size()) {
-      requestNextRotation(false);
+      clips.addEntry(record, clip, fromEdge);
+    } else if (!fromEdge) {
+      verifier.requestClaimedRotations();
     }
     updateVersions();
     requests.cancelRequests(
-        key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
+        key -> finder.findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
     return true;
   }
 
-  private void applyClipEntry(SignedRecord record) {
-    ClipEntry clip = (ClipEntry) record.getBody();
-    boolean wasUnconfirmed = catalogue.findClip(clip.name()) == null;
-    boolean changed = catalogue.addEntry(record, this::reportUnconfirmed);
-    if (catalogue.findClip(clip.name()) != null) {
-      requests.cancelRequest(RecordKey.forClipName(clip.name()));
-      if (wasUnconfirmed && !changed) {
-        listener.onClipConfirmationChanged(clip.name(), true);
-      }
-    }
-    if (changed) {
-      clip.listAngles().forEach(this::removeWithdrawnUpload);
-      listener.onCatalogueChanged(clip);
-    }
-  }
-
-  private boolean isApplicable(SignedRecord record, ClipEntry clip, boolean fromEdge) {
-    return catalogue.isNew(
-        record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
-  }
-
   private boolean isForeign(SignedRecord record) {
-    return record.namesMatch() && record.getMatchId() != keys.getMatchId();
+    return record.namesMatch() && record.getMatchId() != verifier.getKeys().getMatchId();
   }
 
   /** A stream may have left because it was withdrawn. Its remaining clips can be fetched again. */
@@ -440,12 +342,6 @@ public final class RecordStore {
         latestManifests.remove(stream.streamId());
         cache.removeSegmentsFrom(new SegmentId(stream.streamId(), 0));
       }
-    }
-  }
-
-  private void removeWithdrawnUpload(ClipEntry clip) {
-    if (clip.withdrawn() && directory.getRank(clip.streamId()) < 0) {
-      cache.removeSegmentsFrom(clip.firstSegment());
     }
   }
 
@@ -468,137 +364,23 @@ public final class RecordStore {
       return update.version() > directoryVersion;
     }
     if (body instanceof ClipEntry clip) {
-      return clip.matchId() == directory.matchId()
-          && (isApplicable(record, clip, fromEdge)
-              || (requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))
-                  && catalogue.findRecord(clip.sequence()) == null));
+      return clip.matchId() == directory.matchId() && clips.isNew(record, clip, fromEdge);
     }
-    return record.getKeyIndex() >= keys.getSettledCount();
-  }
-
-  private boolean verifyRecord(SignedRecord record, boolean fromEdge) {
-    int rotationCount = keys.getRotations().size();
-    if (record.getKeyIndex() > rotationCount
-        || (keys.isIncomplete() && !(record.getBody() instanceof KeyRotation))) {
-      claimedKeyIndex =
-          record.getBody() instanceof KeyRotation ? claimedKeyIndex : record.getKeyIndex();
-      requestNextRotation(fromEdge);
-    } else if ((keys.getMatchId() != 0 || record.namesMatch())
-        && verifySignature(record, fromEdge)) {
-      return true;
-    }
-    if (timer.getNowUs() - acceptedAtUs > MATCH_SILENCE_US) {
-      contentKeys.requestGrant();
-    }
-    return false;
-  }
-
-  private void requestNextRotation(boolean fromEdge) {
-    requests.requestRecord(
-        new RecordKey(RecordKey.Kind.ROTATION, keys.getRotations().size()),
-        fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST);
-    int endIndex = Math.min(claimedKeyIndex, keys.getRotations().size() + ROTATION_BATCH_SIZE);
-    for (int index = keys.getRotations().size() + 1; !fromEdge && index < endIndex; index++) {
-      requests.requestRecord(
-          new RecordKey(RecordKey.Kind.ROTATION, index), RecordRequests.Route.RADIO_ONLY);
-    }
-  }
-
-  private boolean canVerify(boolean fromEdge) {
-    return fromEdge || getFailureCount() < MAX_FAILURES_PER_SECOND;
-  }
-
-  private int getFailureCount() {
-    return timer.getNowUs() / 1_000_000 == failureSecond ? failureCount : 0;
-  }
-
-  private boolean verifySignature(SignedRecord record, boolean fromEdge) {
-    if (canVerify(fromEdge) && keys.acceptRecord(record)) {
-      return true;
-    }
-    failureCount = getFailureCount() + 1;
-    failureSecond = timer.getNowUs() / 1_000_000;
-    counters.increment("records_rejected");
-    if (fromEdge && acceptedAtUs == Times.NEVER_US && record.namesMatch() && !wrongKeyReported) {
-      wrongKeyReported = true;
-      listener.onFailure(PhoneListener.Failure.WRONG_ORIGIN_KEY);
-    }
-    return false;
-  }
-
-  /** An unused number is answered with the manifest after the gap, which proves the gap. */
-  private @Nullable SignedRecord findCoveringManifest(RecordKey key) {
-    Manifest covering = cache.findManifestFor(key.getSegment());
-    if (covering == null) {
-      return null;
-    }
-    if (key.kind() == RecordKey.Kind.MANIFEST && !key.getSegment().precedes(covering.segment())) {
-      return cache.findManifestRecord(key.getSegment());
-    }
-    SegmentState best = cache.findBestRendition(covering.segment());
-    if (best != null && best.manifestRecord != null) {
-      return best.manifestRecord;
-    }
-    // After a rotation, the edge renews only one rendition's manifest.
-    for (SegmentState segment : cache.listRenditions(covering.segment())) {
-      if (segment.manifestRecord != null) {
-        return segment.manifestRecord;
-      }
-    }
-    return null;
-  }
-
-  /** Fetches the requested manifests that this head lacks: the requester may reach no edge. */
-  public void forwardRequests(List<RecordKey> requestedKeys) {
-    for (RecordKey key : requestedKeys) {
-      if (findRecord(key) == null
-          && (key.kind() == RecordKey.Kind.MANIFEST || isEarlierEntry(key))) {
-        requests.requestRecord(key, RecordRequests.Route.FORWARDED);
-      }
-    }
-  }
-
-  private boolean isEarlierEntry(RecordKey key) {
-    return key.kind() == RecordKey.Kind.CLIP
-        && key.value() > 0
-        && key.value() <= catalogue.getSequence();
+    return record.getKeyIndex() >= verifier.getKeys().getSettledCount();
   }
 
   /** Returns those of the requested records that this phone holds. */
   public List<SignedRecord> findRecords(List<RecordKey> requestedKeys) {
-    List<SignedRecord> found = new ArrayList<>();
-    for (RecordKey key : requestedKeys) {
-      SignedRecord record = findRecord(key);
-      if (record != null) {
-        found.add(record);
-      }
-    }
-    return found;
+    return finder.findRecords(requestedKeys);
   }
 
-  /** A record under a revoked key counts as missing, so that a head fetches its replacement. */
-  private @Nullable SignedRecord findRecord(RecordKey key) {
-    SignedRecord record = findHeldRecord(key);
-    return isValid(record) ? record : null;
+  /** Fetches the requested manifests and clip entries that this head lacks. */
+  public void forwardRequests(List<RecordKey> requestedKeys) {
+    finder.forwardRequests(requestedKeys);
   }
 
-  private @Nullable SignedRecord findHeldRecord(RecordKey key) {
-    long value = key.value();
-    return switch (key.kind()) {
-      case GENERATION -> {
-        GenerationState generation = cache.findGeneration(value);
-        yield generation == null ? null : generation.record;
-      }
-      case MANIFEST, RELAYED_MANIFEST -> findCoveringManifest(key);
-      case TIMELINE -> getTimeline().timeMs() > value ? timelineRecord : null;
-      case LATEST_MANIFEST -> latestManifests.get((int) value);
-      case DIRECTORY -> directoryVersion > value ? directoryRecord : null;
-      case CLIP -> catalogue.findRecord((int) value);
-      case CLIP_NAME -> null;
-      case ROTATION ->
-          value >= 0 && value < keys.getRotations().size()
-              ? keys.getRotations().get((int) value)
-              : null;
-    };
+  /** Asks the edge for the current entries of clips that a missed entry may have withdrawn. */
+  public void lookUpUnconfirmedClips() {
+    clips.lookUpUnconfirmedClips();
   }
 }

@@ -211,7 +211,7 @@ public final class ReplayPlayout {
   private boolean serveClip(String name, ClipRequest request) {
     ClipEntry clip = findClip(name);
     if (clip == null) {
-      records.lookUpClip(ClipEntry.getEntryName(name));
+      records.getClipEntries().lookUpClip(ClipEntry.getEntryName(name));
       return false;
     }
     if (clip.withdrawn()) {
@@ -220,7 +220,7 @@ public final class ReplayPlayout {
     }
     if (records.getDirectory().isStopped(clip.streamId())
         || !listener.canAcceptRequestedVideo()
-        || (!request.hasStarted() && records.requestEntriesAfter(clip))) {
+        || (!request.hasStarted() && records.getClipEntries().requestEntriesAfter(clip))) {
       return false;
     }
     List<SegmentId> remaining = request.deliverSegments(timer.getNowUs(), clip, listener);
