@@ -138,7 +138,12 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams, in
   }
 
   public @Nullable Stream findStream(int streamId) {
-    return streams.stream().filter(stream -> stream.streamId == streamId).findFirst().orElse(null);
+    for (Stream stream : streams) {
+      if (stream.streamId == streamId) {
+        return stream;
+      }
+    }
+    return null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.acquire;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -118,6 +119,9 @@ public final class RecordRequests {
 
   /** Sends the requests that are due at the edge, and returns those that are due on the radio. */
   Map<RecordKey, Need> pollRequests() {
+    if (requests.isEmpty()) {
+      return Collections.emptyMap();
+    }
     Map<RecordKey, Need> due = new LinkedHashMap<>();
     requests.values().removeIf(request -> request.deadlineUs <= timer.getNowUs());
     requests.forEach(

@@ -1,8 +1,5 @@
 package org.gareplay.protocol.phone.playout;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Timeline;
@@ -17,10 +14,10 @@ final class StreamSchedule {
   private final int streamId;
 
   /** For number {@code n}, a time at which neither it nor a later number had been published. */
-  private final NavigableMap<Integer, Long> unpublishedAtMs = new TreeMap<>();
+  private final StepFunction unpublishedAtMs = new StepFunction();
 
   /** By its first number, the exclusive end of each range of reserved numbers. */
-  private final NavigableMap<Integer, Integer> reservedEndNumbers = new TreeMap<>();
+  private final StepFunction reservedEndNumbers = new StepFunction();
 
   private Timeline.@Nullable Stream grid;
   private boolean gridSigned;
@@ -74,13 +71,12 @@ final class StreamSchedule {
   }
 
   private void addGap(int previousNumber, int nextNumber) {
-    reservedEndNumbers.put(previousNumber + 1, nextNumber);
+    reservedEndNumbers.putStep(previousNumber + 1, nextNumber);
   }
 
   /** Returns the first number from {@code number} on that is not in a known gap. */
   int getUnreservedNumber(int number) {
-    Map.Entry<Integer, Integer> range = reservedEndNumbers.floorEntry(number);
-    return range == null ? number : Math.max(number, range.getValue());
+    return (int) Math.max(number, reservedEndNumbers.getValue(number, number));
   }
 
   /** Returns whether a skip of {@code number} on schedule can cost no later video. */
@@ -89,7 +85,7 @@ final class StreamSchedule {
   }
 
   private void addLatest(int number, long timeMs) {
-    unpublishedAtMs.merge(number + 1, timeMs, Math::max);
+    unpublishedAtMs.raiseStep(number + 1, timeMs);
     if (number >= latestNumber) {
       latestNumber = number;
       knownAtMs = Math.max(knownAtMs, timeMs);
@@ -98,10 +94,7 @@ final class StreamSchedule {
 
   /** Forgets what concerns only numbers below {@code number}. */
   void discardBefore(int number) {
-    Integer floor = unpublishedAtMs.floorKey(number);
-    if (floor != null) {
-      unpublishedAtMs.headMap(floor).clear();
-    }
+    unpublishedAtMs.discardBefore(number);
   }
 
   /** Returns the highest number that is known to be published, or -1. */
@@ -131,8 +124,7 @@ final class StreamSchedule {
 
   /** Returns a lower bound on the publication time of {@code number}. */
   long getEarliestPublicationMs(int number) {
-    Map.Entry<Integer, Long> bound = unpublishedAtMs.floorEntry(number);
     return Math.max(
-        bound == null ? 0 : bound.getValue(), grid == null ? 0 : grid.getScheduledEndMs(number));
+        unpublishedAtMs.getValue(number, 0), grid == null ? 0 : grid.getScheduledEndMs(number));
   }
 }
