@@ -89,7 +89,7 @@ public final class LongMap<V> {
 
   /** Returns the slot of {@code key}, or the free one that it would take. */
   private int findSlot(long key) {
-    int slot = (int) (((key * HASH_MULTIPLIER) >>> 32) * slots.length >>> 32);
+    int slot = (int) ((((key * HASH_MULTIPLIER) >>> 32) * slots.length) >>> 32);
     while (slots[slot] != 0 && (keys[slots[slot] - 1] != key || values[slots[slot] - 1] == null)) {
       slot = slot + 1 == slots.length ? 0 : slot + 1;
     }

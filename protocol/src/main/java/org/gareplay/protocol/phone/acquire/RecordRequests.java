@@ -136,7 +136,7 @@ public final class RecordRequests {
             due.put(key, request.need);
           }
         });
-    return due;
+    return Collections.unmodifiableMap(due);
   }
 
   /**
