@@ -1,0 +1,170 @@
+package org.gareplay.benchmarks.crowd;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.gareplay.benchmarks.crowd.Event.Kind;
+
+/** Derives every figure of a run from its history. A figure without evidence is infinite. */
+final class HistoryChecker {
+  /** The time from {@code startUs} until {@code endUs}. */
+  record Period(String name, long startUs, long endUs) {
+    boolean containsEvent(Event event) {
+      return event.timeUs() >= startUs && event.timeUs() < endUs;
+    }
+  }
+
+  private record Segment(int streamId, int number) {
+    Segment(Event event) {
+      this(event.subjectId(), event.number());
+    }
+  }
+
+  private final int blockCount;
+  private final int phoneCount;
+  private final Map<Kind, List<Event>> eventsByKind;
+  private final Map<Long, Event> capturesByHash = new HashMap<>();
+
+  HistoryChecker(Collection<Event> history, int blockCount, int phoneCount) {
+    this.blockCount = blockCount;
+    this.phoneCount = phoneCount;
+    eventsByKind =
+        history.stream()
+            .sorted(Comparator.comparingLong(Event::timeUs))
+            .collect(Collectors.groupingBy(Event::kind));
+    streamEvents(Kind.CAPTURED).forEach(capture -> capturesByHash.put(capture.value(), capture));
+  }
+
+  private Stream<Event> streamEvents(Kind kind) {
+    return eventsByKind.getOrDefault(kind, List.of()).stream();
+  }
+
+  private Stream<Event> streamEvents(Kind kind, Period period) {
+    return streamEvents(kind).filter(period::containsEvent);
+  }
+
+  long countEvents(Kind kind, Period period) {
+    return streamEvents(kind, period).count();
+  }
+
+  long countSymbols(Kind kind) {
+    return streamEvents(kind).mapToLong(Event::number).sum();
+  }
+
+  /** Returns the time from the first phone's start until every phone had enrolled once. */
+  double getEnrolmentS() {
+    Map<Integer, Long> firstTimesUs = new HashMap<>();
+    streamEvents(Kind.ENROLLED)
+        .forEach(event -> firstTimesUs.putIfAbsent(event.subjectId(), event.timeUs()));
+    if (firstTimesUs.size() < phoneCount) {
+      return Double.POSITIVE_INFINITY;
+    }
+    long startUs = streamEvents(Kind.STARTED).findFirst().orElseThrow().timeUs();
+    return (firstTimesUs.values().stream().reduce(startUs, Math::max) - startUs) / 1e6;
+  }
+
+  /** Counts the phones that at {@code timeUs} have no answer from their edge, or a rejection. */
+  long countUnenrolledPhones(long timeUs) {
+    Period period = new Period("", 0, timeUs);
+    Map<Integer, Kind> lastKinds = new HashMap<>();
+    Stream.of(Kind.MOVED, Kind.ENROLLED, Kind.REJECTED)
+        .flatMap(kind -> streamEvents(kind, period))
+        .sorted(Comparator.comparingLong(Event::timeUs))
+        .forEachOrdered(event -> lastKinds.put(event.subjectId(), event.kind()));
+    return phoneCount - lastKinds.values().stream().filter(Kind.ENROLLED::equals).count();
+  }
+
+  long countHeads(long timeUs) {
+    Period period = new Period("", 0, timeUs);
+    return countEvents(Kind.TERM_STARTED, period) - countEvents(Kind.TERM_ENDED, period);
+  }
+
+  /** Returns the most moves of any one phone. */
+  long getMaxMoveCount(Period period) {
+    return streamEvents(Kind.MOVED, period)
+        .collect(Collectors.groupingBy(Event::subjectId, Collectors.counting()))
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
+  }
+
+  /** Returns the longest time for which a block has had no new generation, during the period. */
+  double getLongestGapMs(Period period) {
+    long[] stripedAtUs = new long[blockCount];
+    Arrays.fill(stripedAtUs, period.startUs);
+    long gapUs = 0;
+    for (Event stripe : eventsByKind.getOrDefault(Kind.FIRST_STRIPE, List.of())) {
+      if (period.containsEvent(stripe)) {
+        gapUs = Math.max(gapUs, stripe.timeUs() - stripedAtUs[stripe.subjectId()]);
+      }
+      if (stripe.timeUs() < period.endUs) {
+        stripedAtUs[stripe.subjectId()] = stripe.timeUs();
+      }
+    }
+    return Math.max(gapUs, period.endUs - Arrays.stream(stripedAtUs).min().orElseThrow()) / 1e3;
+  }
+
+  /** Returns a quantile of the time from the origin's signature to a block's first symbols. */
+  double getStripeDelayMs(Period period, double quantile) {
+    return computeQuantileMs(
+        streamEvents(Kind.FIRST_STRIPE, period).mapToLong(Event::value), quantile);
+  }
+
+  /** Returns a quantile of the time from a segment's capture to its acknowledgement. */
+  double getPublicationLagMs(Period period, double quantile) {
+    return computeQuantileMs(
+        streamEvents(Kind.ACKNOWLEDGED, period)
+            .mapToLong(event -> event.timeUs() - findCapture(event).timeUs()),
+        quantile);
+  }
+
+  private static double computeQuantileMs(LongStream durationsUs, double quantile) {
+    long[] sortedUs = durationsUs.sorted().toArray();
+    return sortedUs.length == 0
+        ? Double.POSITIVE_INFINITY
+        : sortedUs[(int) Math.ceil(quantile * sortedUs.length) - 1] / 1e3;
+  }
+
+  /** Returns the capture with the hash of {@code event}, or {@code event} if there is none. */
+  private Event findCapture(Event event) {
+    return capturesByHash.getOrDefault(event.value(), event);
+  }
+
+  /**
+   * Counts the forged records, and the hashes that no camera produced or that contradict the first
+   * hash for the same segment. All renditions of one chunk agree.
+   */
+  long countWrongRecords() {
+    Map<Segment, Segment> chunksBySegment = new HashMap<>();
+    long wrongCount = streamEvents(Kind.FORGED_RECORD).count();
+    for (Kind kind : List.of(Kind.ACKNOWLEDGED, Kind.MANIFEST, Kind.DOWNLOADED)) {
+      for (Event event : eventsByKind.getOrDefault(kind, List.of())) {
+        Event capture = findCapture(event);
+        Segment chunk = new Segment(capture);
+        boolean correct =
+            capture.kind() == Kind.CAPTURED
+                && chunk.equals(chunksBySegment.computeIfAbsent(new Segment(event), key -> chunk));
+        wrongCount += correct ? 0 : 1;
+      }
+    }
+    return wrongCount;
+  }
+
+  /** Counts the acknowledged segments that the origin did not serve with the same bytes. */
+  long countLostAcknowledgements() {
+    Set<Map.Entry<Segment, Long>> downloads = new HashSet<>();
+    streamEvents(Kind.DOWNLOADED)
+        .forEach(event -> downloads.add(Map.entry(new Segment(event), event.value())));
+    return streamEvents(Kind.ACKNOWLEDGED)
+        .filter(event -> !downloads.contains(Map.entry(new Segment(event), event.value())))
+        .count();
+  }
+}
