@@ -84,6 +84,9 @@ final class LiveScorer implements Scorer {
         "worst_stream_full_share",
         getLowestShare(countsByStream.values(), OutcomeCounts::getFullShare));
     report.put(
+        "worst_stream_motion_share",
+        getLowestShare(countsByStream.values(), OutcomeCounts::getMotionShare));
+    report.put(
         "played_mbps", total.getScoredCount() == 0 ? null : playedMbpsSum / total.getScoredCount());
     ObjectNode streamShares = report.putObject("stream_full_shares");
     countsByStream.forEach((stream, counts) -> streamShares.put(stream, counts.getFullShare()));

@@ -74,7 +74,7 @@ class RunRecorderTest {
         .addPlayed(2700, 2, 11, Outcome.KEY_ONLY);
 
     assertFigures(
-        "scored_count=4 full_share=0.5 motion_share=0.75 key_share=1 worst_cluster_motion_share=0.5 played_mbps=0.0225 wait_p50_ms=100 violation_count=0");
+        "scored_count=4 full_share=0.5 motion_share=0.75 key_share=1 worst_cluster_motion_share=0.5 worst_stream_motion_share=0.75 played_mbps=0.0225 wait_p50_ms=100 violation_count=0");
   }
 
   @Test
