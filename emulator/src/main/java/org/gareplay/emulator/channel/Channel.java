@@ -35,6 +35,7 @@ public final class Channel {
   private final Map<Integer, ForeignNode> interferers = new LinkedHashMap<>();
   private int nextInterfererId;
   private long timeUs;
+  private long rangeVersion;
   private boolean mayHaveLateFrames;
   private boolean isCarrierStale;
   private long transmissionCount;
@@ -94,15 +95,20 @@ public final class Channel {
 
   /** Starts the window from {@link #getTimeUs} to {@code endUs}, exclusive, and runs its MAC. */
   public void advanceTo(long endUs, TransmitListener listener) {
+    runMediumAccess(endUs, listener);
+    updateInterferers();
+  }
+
+  /**
+   * Like {@link #advanceTo}, but leaves {@link #updateInterferers} to the window's second phase.
+   */
+  public void runMediumAccess(long endUs, TransmitListener listener) {
     if (endUs < timeUs) {
       throw new IllegalArgumentException("endUs " + endUs + " precedes channel time " + timeUs);
     }
     mediumAccess.runWindow(timeUs, endUs);
     timeUs = endUs;
     isCarrierStale = false;
-    for (ForeignNode node : interferers.values()) {
-      node.partition().runWindow(endUs, (receiver, atUs, frame, rssiDbm) -> {});
-    }
     EventLog log = environment.eventLog;
     for (int index = log.getWindowStartIndex(); index < log.getEventCount(); index++) {
       AirEvent event = log.getEvent(index);
@@ -116,6 +122,13 @@ public final class Channel {
           listener.onTransmit(transmission.sender, transmission.startUs, frame);
         }
       }
+    }
+  }
+
+  /** Resolves the current window's receptions of the interferers. */
+  public void updateInterferers() {
+    for (ForeignNode node : interferers.values()) {
+      node.partition().runWindow(timeUs, (receiver, atUs, frame, rssiDbm) -> {});
     }
   }
 
@@ -164,6 +177,7 @@ public final class Channel {
   /** Replaces the settings. Transmissions on the air keep their rate and received powers. */
   public void setSettings(ChannelSettings settings) {
     environment.setSettings(settings);
+    rangeVersion++;
     mayHaveLateFrames |= settings.lateShare() > 0;
     isCarrierStale = true;
   }
@@ -171,6 +185,7 @@ public final class Channel {
   /** Moves a phone. Transmissions on the air keep their received powers. */
   public void setPosition(int phone, double xM, double yM) {
     stations[phone].bank.setPosition(stations[phone].bankIndex, xM, yM);
+    rangeVersion++;
     mediumAccess.markChanged(stations[phone]);
   }
 
@@ -178,12 +193,14 @@ public final class Channel {
   public void setHeight(int phone, double zM) {
     stations[phone].bank.zM[stations[phone].bankIndex] = (float) zM;
     environment.hasHeights |= zM != 0;
+    rangeVersion++;
     mediumAccess.markChanged(stations[phone]);
   }
 
   public void setImpairments(int phone, RadioImpairments impairments) {
     PhoneStation station = stations[phone];
     station.impairments = impairments;
+    rangeVersion++;
     station.bank.bodyGains[station.bankIndex] =
         (float) Decibels.toLinear(-impairments.bodyLossDb());
     getPartition(phone).rssiBiasesDb[station.bankIndex] = (float) impairments.rssiBiasDb();
@@ -205,6 +222,11 @@ public final class Channel {
             * environment.propagation.computeMedianGain(stations[sender], station)
             * station.bank.bodyGains[station.bankIndex];
     return powerMw >= environment.thresholds.detectionMw();
+  }
+
+  /** Returns a number that changes whenever a result of {@link #isInRange} may change. */
+  public long getRangeVersion() {
+    return rangeVersion;
   }
 
   /** Powering off discards the queue; a transmission that is on the air completes. */

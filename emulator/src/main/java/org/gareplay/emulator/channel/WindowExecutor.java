@@ -34,6 +34,7 @@ public final class WindowExecutor implements AutoCloseable {
 
   private volatile Batch batch;
   private volatile boolean isClosed;
+  private @Nullable Batch unfinishedBatch;
 
   /** Creates an executor of {@code threadCount} threads, the calling thread included. */
   public WindowExecutor(int threadCount) {
@@ -41,7 +42,7 @@ public final class WindowExecutor implements AutoCloseable {
       throw new IllegalArgumentException("threadCount must be at least 1, got " + threadCount);
     }
     this.threadCount = threadCount;
-    this.batch = new Batch(0, index -> {});
+    this.batch = new Batch(0, (threadIndex, taskIndex) -> {}, null);
     this.workers = new Thread[threadCount - 1];
     for (int index = 0; index < workers.length; index++) {
       int threadIndex = index + 1;
@@ -54,27 +55,46 @@ public final class WindowExecutor implements AutoCloseable {
     }
   }
 
+  /** One task of a batch. */
+  public interface Task {
+    /**
+     * No two concurrent calls have the same {@code threadIndex}, which is below the thread count.
+     */
+    void runTask(int threadIndex, int taskIndex);
+  }
+
   /**
    * Runs {@code task} for each index below {@code taskCount} and waits for all of them. The
    * caller's earlier writes are visible to the tasks, and theirs to the caller. Rethrows a task's
    * exception.
    */
   public void runTasks(int taskCount, IntConsumer task) {
-    if (threadCount == 1 || taskCount <= 1) {
+    startTasks(taskCount, (threadIndex, taskIndex) -> task.accept(taskIndex));
+    finishTasks();
+  }
+
+  /** Lets the workers start a batch, after all tasks of earlier batches have started. */
+  public void startTasks(int taskCount, Task task) {
+    if (threadCount == 1) {
       for (int index = 0; index < taskCount; index++) {
-        task.accept(index);
+        task.runTask(0, index);
       }
       return;
     }
-    Batch current = new Batch(taskCount, task);
-    batch = current;
+    unfinishedBatch = new Batch(taskCount, task, unfinishedBatch);
+    batch = unfinishedBatch;
     unparkChildren(0);
-    current.runTasks(0);
-    long idleSinceNs = System.nanoTime();
-    while (current.remainingCount.get() > 0) {
-      spinOrPark(idleSinceNs);
+  }
+
+  /** Takes part in all started batches, and waits for them as {@link #runTasks} does. */
+  public void finishTasks() {
+    Batch current = unfinishedBatch;
+    if (current == null) {
+      return;
     }
-    Throwable failure = current.failure.get();
+    unfinishedBatch = null;
+    current.runTasks(0);
+    Throwable failure = current.awaitTasks(System.nanoTime());
     if (failure instanceof Error error) {
       throw error;
     } else if (failure != null) {
@@ -142,25 +162,31 @@ public final class WindowExecutor implements AutoCloseable {
     }
   }
 
-  /** One call of {@link #runTasks}. A late worker finds its cursors exhausted. */
+  /** One call of {@link #startTasks}. A late worker finds its cursors exhausted. */
   private final class Batch {
-    final AtomicInteger remainingCount;
-    final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-
+    private final AtomicInteger remainingCount;
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Thread caller = Thread.currentThread();
     private final AtomicIntegerArray cursors = new AtomicIntegerArray(threadCount * CURSOR_STRIDE);
     private final int taskCount;
-    private final IntConsumer task;
+    private final Task task;
 
-    Batch(int taskCount, IntConsumer task) {
+    /** The unfinished batch whose tasks start first, if any. */
+    private final @Nullable Batch previous;
+
+    Batch(int taskCount, Task task, @Nullable Batch previous) {
+      this.previous = previous;
       this.taskCount = taskCount;
       this.task = task;
       this.remainingCount = new AtomicInteger(taskCount);
     }
 
     void runTasks(int threadIndex) {
-      for (int offset = 0; offset < threadCount; offset++) {
-        int completedCount = runRange((threadIndex + offset) % threadCount);
+      if (previous != null) {
+        previous.runTasks(threadIndex);
+      }
+      for (int offset = 0; offset < threadCount && remainingCount.get() > 0; offset++) {
+        int completedCount = runRange(threadIndex, (threadIndex + offset) % threadCount);
         if (completedCount > 0
             && remainingCount.addAndGet(-completedCount) == 0
             && threadIndex != 0) {
@@ -169,7 +195,16 @@ public final class WindowExecutor implements AutoCloseable {
       }
     }
 
-    private int runRange(int range) {
+    /** Waits for all tasks, those of {@link #previous} too, and returns the first exception. */
+    @Nullable Throwable awaitTasks(long idleSinceNs) {
+      Throwable previousFailure = previous == null ? null : previous.awaitTasks(idleSinceNs);
+      while (remainingCount.get() > 0) {
+        spinOrPark(idleSinceNs);
+      }
+      return previousFailure == null ? failure.get() : previousFailure;
+    }
+
+    private int runRange(int threadIndex, int range) {
       int first = (int) ((long) taskCount * range / threadCount);
       int length = (int) ((long) taskCount * (range + 1) / threadCount) - first;
       int completedCount = 0;
@@ -177,7 +212,7 @@ public final class WindowExecutor implements AutoCloseable {
         int offset = cursors.getAndIncrement(range * CURSOR_STRIDE);
         if (offset < length) {
           try {
-            task.accept(first + offset);
+            task.runTask(threadIndex, first + offset);
           } catch (RuntimeException | Error exception) {
             failure.compareAndSet(null, exception);
           }

@@ -12,7 +12,11 @@ final class ClusterCoverage {
   private static final double MIN_HEAD_SHARE = 0.1;
   private static final double MIN_REPLACEMENT_SHARE = 0.5;
 
+  /** A result of {@link #reachesShare}, and what it depends on besides the sender. */
+  private record Reach(long rangeVersion, double share, List<PhoneState> members, boolean isMet) {}
+
   private final RunContext context;
+  private final Map<Integer, Reach> latestReachBySender = new HashMap<>();
   private final BitSet walkers = new BitSet();
   private final Map<Integer, List<PhoneState>> walkersByCluster = new HashMap<>();
   private final Map<Integer, List<PhoneState>> membersByCluster = new HashMap<>();
@@ -49,8 +53,21 @@ final class ClusterCoverage {
   }
 
   private boolean reachesShare(int sender, int cluster, double share) {
-    List<PhoneState> others =
-        getMembers(cluster).stream().filter(phone -> phone.index != sender).toList();
+    List<PhoneState> members = getMembers(cluster);
+    long version = context.channel.getRangeVersion();
+    Reach reach = latestReachBySender.get(sender);
+    if (reach == null
+        || reach.rangeVersion() != version
+        || reach.share() != share
+        || !reach.members().equals(members)) {
+      reach = new Reach(version, share, members, computeReach(sender, members, share));
+      latestReachBySender.put(sender, reach);
+    }
+    return reach.isMet();
+  }
+
+  private boolean computeReach(int sender, List<PhoneState> members, double share) {
+    List<PhoneState> others = members.stream().filter(phone -> phone.index != sender).toList();
     long requiredCount = (long) Math.ceil(share * others.size());
     return others.stream()
             .filter(phone -> context.channel.isInRange(sender, phone.index))

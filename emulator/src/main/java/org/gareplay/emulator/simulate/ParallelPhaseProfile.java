@@ -26,7 +26,7 @@ final class ParallelPhaseProfile {
     this.taskKinds = taskKinds;
     taskStartsNs = new long[taskKinds.size()];
     taskEndsNs = new long[taskKinds.size()];
-    sortedEndsNs = new long[taskKinds.size()];
+    sortedEndsNs = new long[this.threadCount];
     busyNsByTask = new long[taskKinds.size()];
     tailNsByTask = new long[taskKinds.size()];
   }
@@ -42,8 +42,10 @@ final class ParallelPhaseProfile {
    * start, so the last {@code threadCount} ends of tasks are the times at which threads finish.
    */
   void recordWindow(long startNs) {
-    System.arraycopy(taskEndsNs, 0, sortedEndsNs, 0, taskEndsNs.length);
-    Arrays.sort(sortedEndsNs);
+    Arrays.fill(sortedEndsNs, startNs);
+    for (int index = taskEndsNs.length - 1; index >= 0; index--) {
+      insertEnd(taskEndsNs[index]);
+    }
     int lastIndex = sortedEndsNs.length - 1;
     long p90Ns = sortedEndsNs[lastIndex - threadCount / 10];
     untilMedianNs += sortedEndsNs[lastIndex - threadCount / 2] - startNs;
@@ -52,7 +54,8 @@ final class ParallelPhaseProfile {
     int lastTask = 0;
     for (int index = 0; index < taskEndsNs.length; index++) {
       busyNsByTask[index] += taskEndsNs[index] - taskStartsNs[index];
-      busyUntilP90Ns += Math.max(0, Math.min(taskEndsNs[index], p90Ns) - taskStartsNs[index]);
+      busyUntilP90Ns +=
+          Math.max(0, Math.min(taskEndsNs[index], p90Ns) - Math.max(taskStartsNs[index], startNs));
       lastTask = taskEndsNs[index] > taskEndsNs[lastTask] ? index : lastTask;
     }
     tailNsByTask[lastTask] += sortedEndsNs[lastIndex] - p90Ns;
@@ -68,6 +71,17 @@ final class ParallelPhaseProfile {
     summary.put("busy_s_by_task", sumByKind(busyNsByTask));
     summary.put("tail_s_by_task", sumByKind(tailNsByTask));
     return summary;
+  }
+
+  /** Keeps the latest ends in {@link #sortedEndsNs}, in ascending order. */
+  private void insertEnd(long endNs) {
+    if (endNs > sortedEndsNs[0]) {
+      int index = 1;
+      for (; index < sortedEndsNs.length && sortedEndsNs[index] < endNs; index++) {
+        sortedEndsNs[index - 1] = sortedEndsNs[index];
+      }
+      sortedEndsNs[index - 1] = endNs;
+    }
   }
 
   private Map<String, Double> sumByKind(long[] nsByTask) {

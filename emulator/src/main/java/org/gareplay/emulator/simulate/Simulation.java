@@ -3,7 +3,7 @@ package org.gareplay.emulator.simulate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
@@ -30,8 +30,12 @@ public final class Simulation {
   private final VirtualDriver driver;
   private final Harness harness;
   private final WindowExecutor executor;
+
+  /** The servers, and then the tasks of the radios. */
   private final List<WindowTask> tasks;
-  private final List<Effect> effects = new ArrayList<>();
+
+  private final int serverTaskCount;
+  private final EffectQueue[] effectsByThread;
   private final TransmitListener transmitListener;
   private final PhaseTimer timer = new PhaseTimer();
   private final ParallelPhaseProfile profile;
@@ -40,7 +44,11 @@ public final class Simulation {
     this.driver = driver;
     this.executor = executor;
     harness = driver.context.harness();
-    tasks = driver.listTasks();
+    tasks = new ArrayList<>(driver.listServerTasks());
+    serverTaskCount = tasks.size();
+    tasks.addAll(driver.listRadioTasks());
+    effectsByThread = new EffectQueue[threadCount];
+    Arrays.setAll(effectsByThread, index -> new EffectQueue());
     profile =
         new ParallelPhaseProfile(
             threadCount, tasks.stream().map(task -> task.getClass().getSimpleName()).toList());
@@ -122,25 +130,34 @@ public final class Simulation {
     harness.getTower().advanceTo(startUs);
     harness.getTower().deliverMessages(endUs, driver);
     timer.endPhase(PhaseTimer.Phase.TOWER);
-    harness.getChannel().advanceTo(endUs, transmitListener);
+    // Servers do not use the channel, so they run, and the workers wake, during its medium access.
+    startTasks(0, serverTaskCount, startUs, endUs);
+    timer.endPhase(PhaseTimer.Phase.NODES);
+    harness.getChannel().runMediumAccess(endUs, transmitListener);
     timer.endPhase(PhaseTimer.Phase.MEDIUM_ACCESS);
     long phaseStartNs = System.nanoTime();
-    executor.runTasks(
-        tasks.size(),
-        index -> {
-          WindowTask task = tasks.get(index);
-          long taskStartNs = System.nanoTime();
-          task.runWindow(startUs, endUs);
-          task.moveEffects(effects);
-          profile.recordTask(index, taskStartNs, System.nanoTime());
-        });
+    startTasks(serverTaskCount, tasks.size(), startUs, endUs);
+    executor.finishTasks();
     timer.endPhase(PhaseTimer.Phase.NODES);
     profile.recordWindow(phaseStartNs);
     timer.endPhase(PhaseTimer.Phase.PROFILE);
-    Collections.sort(effects);
-    effects.forEach(effect -> effect.action().run());
-    effects.clear();
+    for (int index = 1; index < effectsByThread.length; index++) {
+      effectsByThread[index].moveEffects(effectsByThread[0]);
+    }
+    effectsByThread[0].applyEffects();
     timer.endPhase(PhaseTimer.Phase.EFFECTS);
     harness.flushHistory(endUs);
+  }
+
+  private void startTasks(int fromIndex, int toIndex, long startUs, long endUs) {
+    executor.startTasks(
+        toIndex - fromIndex,
+        (threadIndex, offset) -> {
+          WindowTask task = tasks.get(fromIndex + offset);
+          long taskStartNs = System.nanoTime();
+          task.runWindow(startUs, endUs);
+          task.moveEffects(effectsByThread[threadIndex]);
+          profile.recordTask(fromIndex + offset, taskStartNs, System.nanoTime());
+        });
   }
 }

@@ -104,13 +104,14 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
     return payloadPhones.cardinality();
   }
 
-  /** Returns all tasks, with the servers spread evenly so that each thread starts with some. */
-  List<WindowTask> listTasks() {
-    List<WindowTask> tasks = new ArrayList<>(partitions);
-    int serverCount = backbone.servers.size();
-    for (int index = 0; index < serverCount; index++) {
-      tasks.add(index + index * partitions.size() / serverCount, backbone.servers.get(index));
-    }
+  List<WindowTask> listServerTasks() {
+    return List.copyOf(backbone.servers);
+  }
+
+  /** Returns the tasks that need the window's medium access. */
+  List<WindowTask> listRadioTasks() {
+    List<WindowTask> tasks = new ArrayList<>(List.of(new InterfererTask(channel)));
+    tasks.addAll(partitions);
     return tasks;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,33 @@ class WindowExecutorTest {
     }
 
     assertThat(completedCount).hasValue(9);
+  }
+
+  @Test
+  void finishTasks_waitsForEveryStartedBatch() {
+    int[] runCountsByThread = new int[4];
+    try (WindowExecutor executor = new WindowExecutor(runCountsByThread.length)) {
+      for (int window = 1; window <= 500; window++) {
+        executor.startTasks(7, (threadIndex, taskIndex) -> runCountsByThread[threadIndex]++);
+        executor.startTasks(3, (threadIndex, taskIndex) -> runCountsByThread[threadIndex]++);
+        executor.finishTasks();
+
+        assertThat(IntStream.of(runCountsByThread).sum()).isEqualTo(10 * window);
+      }
+    }
+  }
+
+  @Test
+  void backgroundJob_delaysNoBatch() {
+    CompletableFuture<Boolean> batchFinished = new CompletableFuture<>();
+    try (WindowExecutor executor = new WindowExecutor(2)) {
+      CompletableFuture<Boolean> job =
+          CompletableFuture.supplyAsync(batchFinished::join, executor.getBackgroundExecutor(0));
+      executor.runTasks(10, index -> {});
+      batchFinished.complete(true);
+
+      assertThat(job.join()).isTrue();
+    }
   }
 
   @Test
