@@ -14,7 +14,7 @@ final class CoefficientVector {
    * little-endian output of SplitMix64 seeded with the identifier, with each 0 replaced by 1. This
    * mapping is part of the wire format.
    */
-  private void loadImplicit(int symbolId, int symbolCount) {
+  void loadImplicit(int symbolId, int symbolCount) {
     if (symbolId < symbolCount) {
       Arrays.fill(elements, 0, symbolCount, (byte) 0);
       elements[symbolId] = 1;
@@ -56,6 +56,19 @@ final class CoefficientVector {
   /** Returns eight packed elements. Elements beyond the symbol count are unspecified. */
   long getWord(int wordIndex) {
     return view.getLong(8 * wordIndex);
+  }
+
+  /** Adds the first {@code elementCount} elements to a matrix row, from {@code firstColumn} on. */
+  void addToRow(int elementCount, Matrix matrix, int row, int firstColumn) {
+    int shift = 8 * (firstColumn & 7);
+    for (int index = 0; index < elementCount; index += 8) {
+      long word = getWord(index >> 3) & (-1L >>> (8 * Math.max(0, index + 8 - elementCount)));
+      int wordIndex = (firstColumn + index) >> 3;
+      matrix.addWord(row, wordIndex, word << shift);
+      if (shift > 0 && word >>> (64 - shift) != 0) {
+        matrix.addWord(row, wordIndex + 1, word >>> (64 - shift));
+      }
+    }
   }
 
   /** Packs the elements at the first {@code columnCount} of {@code columns} into a matrix row. */

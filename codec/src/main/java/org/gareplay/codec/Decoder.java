@@ -90,71 +90,52 @@ public final class Decoder extends CoefficientSource {
       return false;
     }
     for (int known = 0; known < elimination.knownCount; known++) {
-      int column = elimination.knownColumns[known];
-      int index = elimination.getSourceIndex(column);
-      int start = Math.min(column * format.symbolBytes(), content.length);
-      int length = format.countContentBytes(column, content.length);
-      System.arraycopy(arrays[index], getPayloadOffset(index), content, start, length);
+      copySourceSymbol(elimination.getSourceIndex(elimination.knownColumns[known]), content);
     }
-    if (elimination.missingCount > 0) {
-      decodeMissingSymbols(workspace, content);
+    int wordCount = format.symbolBytes() / 8;
+    long[][] coded = subtractKnownSymbols(workspace, elimination.missingCount, wordCount);
+    long[][] decoded = Substitution.applyTransform(workspace, coded, wordCount);
+    for (int row = 0; row < elimination.missingCount; row++) {
+      storeSourceSymbol(workspace, elimination.missingColumns[row], decoded[row], content);
     }
     return true;
   }
 
-  private void decodeMissingSymbols(Workspace workspace, byte[] content) {
-    Elimination elimination = workspace.elimination;
-    int missingCount = elimination.missingCount;
-    int wordCount = format.symbolBytes() / 8;
-    long[][] coded = subtractKnownSymbols(workspace, missingCount, wordCount);
-    long[][] decoded = workspace.sourcePool.reserveZeroRows(missingCount, wordCount);
-    elimination.copyTransform(0, missingCount, workspace.coefficients);
-    workspace.multiplier.addProduct(
-        workspace.coefficients, coded, missingCount, decoded, wordCount);
-    for (int row = 0; row < missingCount; row++) {
-      int column = elimination.missingColumns[row];
-      int length = format.countContentBytes(column, content.length);
-      workspace.packer.unpackWords(decoded[row], content, column * format.symbolBytes(), length);
-    }
+  /** Copies the held source symbol at {@code index} to its position in {@code content}. */
+  void copySourceSymbol(int index, byte[] content) {
+    int column = getSymbolId(index);
+    int start = Math.min(column * format.symbolBytes(), content.length);
+    int length = format.countContentBytes(column, content.length);
+    System.arraycopy(arrays[index], getPayloadOffset(index), content, start, length);
+  }
+
+  void storeSourceSymbol(Workspace workspace, int column, long[] row, byte[] content) {
+    int length = format.countContentBytes(column, content.length);
+    workspace.packer.unpackWords(row, content, column * format.symbolBytes(), length);
   }
 
   /**
-   * Returns the first {@code rowCount} coded symbols of the latest elimination, without the terms
-   * of the held source symbols. See {@link #loadRow} for {@code wordCount}.
+   * Calls {@link Substitution#subtractKnownSymbols}. If {@code wordCount} exceeds a payload, the
+   * unit vector of its index follows it, so that a linear combination of rows records the weight of
+   * each held symbol.
    */
   long[][] subtractKnownSymbols(Workspace workspace, int rowCount, int wordCount) {
-    Elimination elimination = workspace.elimination;
-    int knownCount = elimination.knownCount;
-    long[][] known = workspace.sourcePool.reserveRows(knownCount);
-    for (int row = 0; row < knownCount; row++) {
-      int index = elimination.getSourceIndex(elimination.knownColumns[row]);
-      loadRow(workspace, index, known[row], wordCount);
-    }
-    long[][] coded = workspace.codedPool.reserveRows(rowCount);
-    Matrix coefficients = workspace.coefficients;
-    coefficients.resetSize(rowCount, Gf256.countWords(knownCount));
-    for (int row = 0; row < rowCount; row++) {
-      int index = elimination.getCodedIndex(row);
-      loadRow(workspace, index, coded[row], wordCount);
-      workspace.vector.loadHeld(this, index);
-      workspace.vector.gatherColumns(elimination.knownColumns, knownCount, coefficients, row);
-    }
-    workspace.multiplier.addProduct(coefficients, known, knownCount, coded, wordCount);
-    return coded;
+    int payloadWords = format.symbolBytes() / 8;
+    RowLoader payloads =
+        (index, row) -> {
+          loadPayload(workspace, index, row, payloadWords);
+          if (wordCount > payloadWords) {
+            Arrays.fill(row, payloadWords, wordCount, 0);
+            row[payloadWords + (index >> 3)] = 1L << (8 * (index & 7));
+          }
+        };
+    return Substitution.subtractKnownSymbols(workspace, this, payloads, rowCount, wordCount);
   }
 
-  /**
-   * Loads a payload. If {@code wordCount} exceeds it, the unit vector of {@code index} follows, so
-   * that a linear combination of rows records the weight of each held symbol.
-   */
-  void loadRow(Workspace workspace, int index, long[] row, int wordCount) {
-    int payloadWords = format.symbolBytes() / 8;
+  /** Loads a payload, padded with zeros to {@code wordCount}. */
+  void loadPayload(Workspace workspace, int index, long[] row, int wordCount) {
     workspace.packer.packBytes(
-        arrays[index], getPayloadOffset(index), format.symbolBytes(), row, payloadWords);
-    if (wordCount > payloadWords) {
-      Arrays.fill(row, payloadWords, wordCount, 0);
-      row[payloadWords + (index >> 3)] = 1L << (8 * (index & 7));
-    }
+        arrays[index], getPayloadOffset(index), format.symbolBytes(), row, wordCount);
   }
 
   @Override

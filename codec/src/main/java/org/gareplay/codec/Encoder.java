@@ -7,7 +7,7 @@ import java.util.Arrays;
  * allocates nothing per symbol, and is thread-safe.
  */
 public final class Encoder {
-  private final SymbolFormat format;
+  final SymbolFormat format;
   private final byte[] content;
 
   /** Retains {@code content}, which must never change. It is implicitly padded with zeros. */
@@ -72,7 +72,7 @@ public final class Encoder {
     workspace.vector.loadEncoded(symbol, format.symbolCount());
     workspace.combiner.resetSum(wordCount);
     for (int index = 0; index < format.symbolCount(); index++) {
-      loadSource(workspace, index, row);
+      loadSource(workspace, index, row, wordCount);
       workspace.combiner.addRow(row, workspace.vector.elements[index]);
     }
     workspace.packer.unpackWords(workspace.combiner.computeSum(), symbol, offset, symbolBytes);
@@ -101,20 +101,16 @@ public final class Encoder {
   private long[][] multiplyContent(Workspace workspace) {
     int symbolCount = format.symbolCount();
     int wordCount = format.symbolBytes() / 8;
-    long[][] sources = workspace.sourcePool.reserveRows(symbolCount);
-    for (int index = 0; index < symbolCount; index++) {
-      loadSource(workspace, index, sources[index]);
-    }
     long[][] payloads =
         workspace.codedPool.reserveZeroRows(workspace.coefficients.getRowCount(), wordCount);
     workspace.multiplier.addProduct(
-        workspace.coefficients, sources, symbolCount, payloads, wordCount);
+        workspace.coefficients, (index, row) -> loadSource(workspace, index, row, wordCount), symbolCount, payloads, wordCount);
     return payloads;
   }
 
-  private void loadSource(Workspace workspace, int index, long[] row) {
-    int length = format.countContentBytes(index, content.length);
-    workspace.packer.packBytes(
-        content, index * format.symbolBytes(), length, row, format.symbolBytes() / 8);
+  /** Loads a source symbol, truncated or padded with zeros to {@code wordCount}. */
+  void loadSource(Workspace workspace, int index, long[] row, int wordCount) {
+    int length = Math.min(8 * wordCount, format.countContentBytes(index, content.length));
+    workspace.packer.packBytes(content, index * format.symbolBytes(), length, row, wordCount);
   }
 }

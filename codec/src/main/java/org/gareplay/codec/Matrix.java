@@ -53,12 +53,16 @@ final class Matrix {
     words[wordIndex * rowCount + row] = word;
   }
 
+  void addWord(int row, int wordIndex, long word) {
+    words[wordIndex * rowCount + row] ^= word;
+  }
+
   int getElement(int row, int column) {
     return (int) (getWord(row, column >> 3) >>> (8 * (column & 7))) & 0xff;
   }
 
   void addElement(int row, int column, int element) {
-    setWord(row, column >> 3, getWord(row, column >> 3) ^ ((long) element << (8 * (column & 7))));
+    addWord(row, column >> 3, (long) element << (8 * (column & 7)));
   }
 
   /**

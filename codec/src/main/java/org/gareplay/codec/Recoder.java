@@ -22,7 +22,7 @@ public final class Recoder {
     int sourceCount = 0;
     for (int index = 0; index < decoder.getHeldCount(); index++) {
       if (!excluded.get(index)) {
-        decoder.loadRow(workspace, index, row, wordCount);
+        decoder.loadPayload(workspace, index, row, wordCount);
         workspace.combiner.addRow(row, workspace.coefficients.getElement(0, sourceCount++));
       }
     }

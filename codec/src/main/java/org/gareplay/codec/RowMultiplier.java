@@ -18,8 +18,10 @@ final class RowMultiplier {
   /** The coefficient vector of the largest single generation. */
   private static final int MAX_SHORT_ROW_WORDS = 32;
 
+  private final RowPool blockPool = new RowPool();
   private final RowPool tablePool = new RowPool();
   private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE + 1) << MAX_GROUP_SIZE][];
+  private final long[][] block = new long[BLOCK_SIZE][];
   private final long[][] operands = new long[BLOCK_SIZE + 4][];
   private final long[] bitPlanes = new long[8];
   private final long[] zeroRow = new long[RowPool.ROW_WORDS];
@@ -28,22 +30,59 @@ final class RowMultiplier {
   /** Adds {@code coefficients[i][j] * sources[j]} to {@code targets[i]}, for each matrix row i. */
   void addProduct(
       Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
-    if (wordCount <= MAX_SHORT_ROW_WORDS) {
-      addShortProduct(coefficients, sources, sourceCount, targets, wordCount);
-      return;
-    }
-    int targetCount = coefficients.getRowCount();
-    int groupSize =
-        targetCount < 2 ? 1 : targetCount < 6 ? 2 : targetCount < 16 ? 4 : MAX_GROUP_SIZE;
     for (int first = 0; first < sourceCount; first += BLOCK_SIZE) {
       int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
-      buildTable(sources, first, blockSize, groupSize, wordCount);
-      for (int row = 0; row < targetCount; row++) {
-        loadBitPlanes(coefficients, row, first, blockSize);
+      System.arraycopy(sources, first, block, 0, blockSize);
+      addBlockProduct(coefficients, first, blockSize, targets, wordCount);
+    }
+  }
+
+  /** Loads one block of sources at a time, so that all blocks share the same cache lines. */
+  void addProduct(
+      Matrix coefficients, RowLoader sources, int sourceCount, long[][] targets, int wordCount) {
+    long[][] rows = blockPool.reserveRows(Math.min(BLOCK_SIZE, sourceCount));
+    for (int first = 0; first < sourceCount && coefficients.getRowCount() > 0; first += BLOCK_SIZE) {
+      int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
+      for (int index = 0; index < blockSize; index++) {
+        block[index] = rows[index];
+        sources.loadRow(first + index, rows[index]);
+      }
+      addBlockProduct(coefficients, first, blockSize, targets, wordCount);
+    }
+  }
+
+  private void addBlockProduct(
+      Matrix coefficients, int firstSource, int blockSize, long[][] targets, int wordCount) {
+    if (wordCount <= MAX_SHORT_ROW_WORDS) {
+      addShortProduct(coefficients, firstSource, blockSize, targets, wordCount);
+      return;
+    }
+    int targetCount = 0;
+    for (int row = 0; row < coefficients.getRowCount(); row++) {
+      targetCount += isZeroInBlock(coefficients, row, firstSource, blockSize) ? 0 : 1;
+    }
+    int groupSize =
+        targetCount < 2
+            ? 1
+            : targetCount < 4 ? 2 : targetCount < 7 ? 3 : targetCount < 16 ? 4 : MAX_GROUP_SIZE;
+    buildTable(blockSize, groupSize, wordCount);
+    for (int row = 0; row < coefficients.getRowCount(); row++) {
+      if (!isZeroInBlock(coefficients, row, firstSource, blockSize)) {
+        loadBitPlanes(coefficients, row, firstSource, blockSize);
         accumulateBitPlanes(groupSize, wordCount);
         storeSum(targets[row], targets[row], accumulator, wordCount);
       }
     }
+  }
+
+  private static boolean isZeroInBlock(
+      Matrix coefficients, int row, int firstSource, int blockSize) {
+    for (int index = 0; index < blockSize; index += 8) {
+      if (coefficients.getWord(row, (firstSource + index) >> 3) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -51,21 +90,19 @@ final class RowMultiplier {
    * count, so coefficient vectors would slow them by up to four times (journal/receive-path.md).
    */
   private void addShortProduct(
-      Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
-    for (int first = 0; first < sourceCount; first += BLOCK_SIZE) {
-      for (int row = 0; row < coefficients.getRowCount(); row++) {
-        loadBitPlanes(coefficients, row, first, Math.min(BLOCK_SIZE, sourceCount - first));
-        for (int index = 0; index < wordCount; index += 4) {
-          accumulateFourWords(sources, first, index);
-        }
-        for (int index = 0; index < wordCount; index++) {
-          targets[row][index] ^= accumulator[index];
-        }
+      Matrix coefficients, int firstSource, int blockSize, long[][] targets, int wordCount) {
+    for (int row = 0; row < coefficients.getRowCount(); row++) {
+      loadBitPlanes(coefficients, row, firstSource, blockSize);
+      for (int index = 0; index < wordCount; index += 4) {
+        accumulateFourWords(index);
+      }
+      for (int index = 0; index < wordCount; index++) {
+        targets[row][index] ^= accumulator[index];
       }
     }
   }
 
-  private void accumulateFourWords(long[][] sources, int firstSource, int index) {
+  private void accumulateFourWords(int index) {
     long first = 0;
     long second = 0;
     long third = 0;
@@ -76,7 +113,7 @@ final class RowMultiplier {
       third = Gf256.doubleWord(third);
       fourth = Gf256.doubleWord(fourth);
       for (long plane = bitPlanes[bit]; plane != 0; plane &= plane - 1) {
-        long[] source = sources[firstSource + Long.numberOfTrailingZeros(plane)];
+        long[] source = block[Long.numberOfTrailingZeros(plane)];
         first ^= source[index];
         second ^= source[index + 1];
         third ^= source[index + 2];
@@ -89,15 +126,14 @@ final class RowMultiplier {
     accumulator[index + 3] = fourth;
   }
 
-  private void buildTable(
-      long[][] sources, int firstSource, int blockSize, int groupSize, int wordCount) {
+  private void buildTable(int blockSize, int groupSize, int wordCount) {
     int groupCount = (blockSize + groupSize - 1) / groupSize;
     long[][] freeRows = tablePool.reserveRows(groupCount * ((1 << groupSize) - groupSize - 1));
     int usedCount = 0;
     for (int index = 0; index < blockSize; index++) {
       int base = (index / groupSize) << groupSize;
       int bit = 1 << (index % groupSize);
-      long[] source = sources[firstSource + index];
+      long[] source = block[index];
       table[base + bit] = source;
       for (int subset = 1; subset < bit; subset++) {
         long[] sum = freeRows[usedCount++];

@@ -8,6 +8,10 @@ final class Workspace {
   private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
   final CoefficientVector vector = new CoefficientVector();
+
+  /** For the parts of a vector that is being assembled. */
+  final CoefficientVector term = new CoefficientVector();
+
   final Matrix coefficients = new Matrix();
   final Elimination elimination = new Elimination();
   final WordPacker packer = new WordPacker();

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.codec.CoefficientSource;
+import org.gareplay.codec.Decoder;
 import org.gareplay.codec.Encoder;
 import org.gareplay.codec.Recoder;
 import org.gareplay.codec.SymbolFormat;
@@ -167,20 +168,22 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   }
 
   @Override
-  public byte[] copySymbol(int index, boolean withPayload) {
-    if (payloadBuffer != null) {
-      return payloadBuffer.copySymbol(index, withPayload);
-    }
+  public CoefficientSource getVectors() {
+    return payloadBuffer == null ? this : payloadBuffer.getVectors();
+  }
+
+  @Override
+  public Decoder getSymbols() {
+    return (payloadBuffer == null ? createPayloadBuffer() : payloadBuffer).getSymbols();
+  }
+
+  private byte[] copySymbol(int index) {
     int key = getKey(index);
     if (key >= 0) {
-      return withPayload
-          ? getEncoder().encodeSymbol(key)
-          : ByteBuffer.allocate(SymbolFormat.ID_BYTES).putInt(key).array();
+      return getEncoder().encodeSymbol(key);
     }
     ByteBuffer recoded = recodedSymbols.get(~key);
-    byte[] symbol = new byte[recoded.remaining() - (withPayload ? 0 : format.symbolBytes())];
-    recoded.get(recoded.position(), symbol);
-    return symbol;
+    return Arrays.copyOfRange(recoded.array(), recoded.position(), recoded.limit());
   }
 
   @Override
@@ -234,7 +237,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private GenerationBuffer createPayloadBuffer() {
     GenerationBuffer buffer = new RlncContentEngine(registry).createBuffer(generation);
     for (int index = 0; index < heldCount; index++) {
-      byte[] symbol = copySymbol(index, true);
+      byte[] symbol = copySymbol(index);
       buffer.addSymbol(symbol, 0, symbol.length, getSenderId(index));
     }
     return buffer;

@@ -3,10 +3,9 @@ package org.gareplay.emulator.content;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.gareplay.codec.Decoder;
-import org.gareplay.codec.SymbolFormat;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
@@ -138,32 +137,25 @@ public final class SharedContent {
     /** While each symbol is correct, full rank implies the registered contents. */
     @Override
     public WindowSystem.Solution solveSystem(WindowSystem system) {
-      if (!system.buffers().values().stream()
-              .allMatch(buffer -> ((CoefficientBuffer) buffer).isClean())
-          || !system.windows().stream().allMatch(this::isCorrect)) {
+      if (system.exceedsCapacity() || (verifier != null && !isCorrect(system, verifier))) {
         return super.solveSystem(system);
       }
-      SymbolFormat format = system.createFormat(false);
-      Decoder vectors = new Decoder(format);
-      system.forEachSymbol(
-          false, (symbol, senderId) -> vectors.addSymbol(symbol, 0, symbol.length));
-      // At its capacity the decoder refuses symbols, where the production buffer evicts some.
-      if (vectors.getHeldCount() == vectors.getCapacity()) {
-        return super.solveSystem(system);
+      int deficit = system.computeDeficit();
+      List<byte[]> contents = new ArrayList<>();
+      if (deficit == 0) {
+        system.buffers().keySet().forEach(info -> contents.add(registry.getContent(info)));
       }
-      int deficit = format.symbolCount() - vectors.computeRank();
-      return new WindowSystem.Solution(
-          deficit > 0
-              ? List.of()
-              : system.buffers().keySet().stream().map(registry::getContent).toList(),
-          deficit,
-          false,
-          new int[0]);
+      return new WindowSystem.Solution(contents, deficit, false, new int[0]);
     }
 
-    private boolean isCorrect(WindowSystem.Window window) {
-      return verifier == null
-          || window.symbols().stream()
+    private boolean isCorrect(WindowSystem system, SymbolVerifier verifier) {
+      return system.buffers().values().stream()
+              .allMatch(buffer -> ((CoefficientBuffer) buffer).isClean())
+          && system.windows().stream().allMatch(window -> isCorrect(window, verifier));
+    }
+
+    private boolean isCorrect(WindowSystem.Window window, SymbolVerifier verifier) {
+      return window.symbols().stream()
               .allMatch(
                   symbol ->
                       verifier.verifySymbol(

@@ -1,6 +1,8 @@
 package org.gareplay.protocol.content;
 
 import java.util.SplittableRandom;
+import org.gareplay.codec.CoefficientSource;
+import org.gareplay.codec.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the symbols of one generation until they decode to content with the signed hash. */
@@ -66,6 +68,9 @@ public interface GenerationBuffer {
 
   int getSenderId(int index);
 
-  /** Returns a held encoded symbol, or only its identifier and vector. */
-  byte[] copySymbol(int index, boolean withPayload);
+  /** Returns the coefficient vectors of the held symbols, which the caller must not modify. */
+  CoefficientSource getVectors();
+
+  /** Returns the held symbols with their payloads, which the caller must not modify. */
+  Decoder getSymbols();
 }

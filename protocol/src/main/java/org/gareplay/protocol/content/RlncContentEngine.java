@@ -72,7 +72,13 @@ public final class RlncContentEngine implements ContentEngine {
 
   @Override
   public WindowSystem.Solution solveSystem(WindowSystem system) {
-    SymbolFormat format = system.createFormat(true);
+    WindowSystem.Solution solution = system.exceedsCapacity() ? null : system.solveInPlace(pool);
+    return solution != null ? solution : solveAsBlock(system);
+  }
+
+  /** Copies the symbols into one buffer, which evicts dependent ones and locates wrong ones. */
+  private WindowSystem.Solution solveAsBlock(WindowSystem system) {
+    SymbolFormat format = system.createFormat();
     List<byte[]> contents = new ArrayList<>();
     GenerationBuffer buffer =
         new RlncGenerationBuffer(
@@ -80,7 +86,7 @@ public final class RlncContentEngine implements ContentEngine {
             () -> new byte[format.symbolCount() * format.symbolBytes()],
             block -> contents.addAll(system.splitBlock(block, pool)) ? block : null);
     system.forEachSymbol(
-        true, (symbol, senderId) -> buffer.addSymbol(symbol, 0, symbol.length, senderId));
+        (symbol, senderId) -> buffer.addSymbol(symbol, 0, symbol.length, senderId));
     buffer.tryDecode();
     return new WindowSystem.Solution(
         contents,

@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.gareplay.codec.CoefficientSource;
 import org.gareplay.codec.Decoder;
 import org.gareplay.codec.Encoder;
 import org.gareplay.codec.ErrorLocator;
@@ -210,9 +211,13 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   }
 
   @Override
-  public byte[] copySymbol(int index, boolean withPayload) {
-    byte[] symbol = decoder.copySymbol(index);
-    return withPayload ? symbol : Arrays.copyOf(symbol, symbol.length - format.symbolBytes());
+  public CoefficientSource getVectors() {
+    return decoder;
+  }
+
+  @Override
+  public Decoder getSymbols() {
+    return decoder;
   }
 
   private void recordRejection(int senderId) {

@@ -7,7 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import org.gareplay.codec.CoefficientSource;
+import org.gareplay.codec.Decoder;
 import org.gareplay.codec.Encoder;
+import org.gareplay.codec.JointDecoder;
+import org.gareplay.codec.JointVectors;
+import org.gareplay.codec.SymbolSum;
+
 import org.gareplay.codec.SymbolFormat;
 import org.gareplay.protocol.record.GenerationInfo;
 
@@ -38,32 +46,118 @@ public record WindowSystem(
   public record Solution(
       List<byte[]> contents, int deficit, boolean polluted, int[] pollutingSenderIds) {}
 
-  /** Returns the dimensions of the block; without payloads, those that suffice for its rank. */
-  public SymbolFormat createFormat(boolean withPayloads) {
-    int symbolCount = buffers.keySet().stream().mapToInt(GenerationInfo::getSymbolCount).sum();
-    int symbolBytes =
-        buffers.keySet().stream().mapToInt(GenerationInfo::getSymbolBytes).max().orElse(0);
-    return new SymbolFormat(symbolCount, withPayloads ? symbolBytes : Long.BYTES);
+  /**
+   * Returns the exact number of further symbols that the system needs, from its coefficients. The
+   * system must not {@link #exceedsCapacity exceed the capacity}.
+   */
+  public int computeDeficit() {
+    List<CoefficientSource> parts = new ArrayList<>(buffers.size());
+    buffers.values().forEach(buffer -> parts.add(buffer.getVectors()));
+    return JointVectors.computeDeficit(parts, listSums(new ArrayList<>(buffers.keySet())));
+  }
+
+  /** Returns whether the block has so many symbols that a buffer must evict some. */
+  public boolean exceedsCapacity() {
+    int heldCount = 0;
+    for (GenerationBuffer buffer : buffers.values()) {
+      heldCount += buffer.getHeldCount();
+    }
+    for (Window window : windows) {
+      heldCount += window.symbols.size();
+    }
+    return heldCount > CoefficientSource.computeCapacity(createFormat().symbolCount());
+  }
+
+  /**
+   * Decodes without copying the symbols. Returns null if a hash check fails: locating the wrong
+   * symbols needs the block of {@link #forEachSymbol}.
+   */
+  @Nullable Solution solveInPlace(ContentPool pool) {
+    List<GenerationInfo> generations = new ArrayList<>(buffers.keySet());
+    List<Decoder> parts = new ArrayList<>();
+    List<byte[]> candidates = new ArrayList<>();
+    buffers.forEach(
+        (generation, buffer) -> {
+          parts.add(buffer.getSymbols());
+          candidates.add(pool.allocateContent(generation.length()));
+        });
+    List<Encoder> completeParts = new ArrayList<>();
+    for (Window window : windows) {
+      for (GenerationInfo generation : window.generations) {
+        if (findIndex(generations, generation) < 0) {
+          generations.add(generation);
+          completeParts.add(
+              new Encoder(RlncContentEngine.createFormat(generation), contents.apply(generation)));
+        }
+      }
+    }
+    if (!JointDecoder.decodeContents(parts, completeParts, listSums(generations), candidates)) {
+      return new Solution(Collections.emptyList(), computeDeficit(), false, new int[0]);
+    }
+    List<byte[]> verified = verifyContents(candidates, pool);
+    return verified.isEmpty() ? null : new Solution(verified, 0, false, new int[0]);
+  }
+
+  /** Returns the window symbols, with one term for each of {@code generations}. */
+  private List<SymbolSum> listSums(List<GenerationInfo> generations) {
+    List<SymbolSum> sums = new ArrayList<>();
+    boolean[] spanned = new boolean[generations.size()];
+    for (Window window : windows) {
+      for (int index = 0; index < spanned.length; index++) {
+        spanned[index] = findIndex(window.generations, generations.get(index)) >= 0;
+      }
+      for (WindowSymbol symbol : window.symbols) {
+        int[] termIds = new int[spanned.length];
+        for (int index = 0; index < spanned.length; index++) {
+          termIds[index] =
+              spanned[index]
+                  ? WindowSymbol.deriveSymbolId(symbol.seed(), generations.get(index))
+                  : SymbolSum.NO_TERM;
+        }
+        sums.add(
+            new SymbolSum(termIds, symbol.bytes(), symbol.payloadOffset(), symbol.payloadBytes()));
+      }
+    }
+    return sums;
+  }
+
+  private static int findIndex(List<GenerationInfo> generations, GenerationInfo generation) {
+    int index = generations.size() - 1;
+    while (index >= 0 && generations.get(index).id() != generation.id()) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns the dimensions of the block. */
+  SymbolFormat createFormat() {
+    int symbolCount = 0;
+    int symbolBytes = 0;
+    for (GenerationInfo generation : buffers.keySet()) {
+      symbolCount += generation.getSymbolCount();
+      symbolBytes = Math.max(symbolBytes, generation.getSymbolBytes());
+    }
+    return new SymbolFormat(symbolCount, symbolBytes);
   }
 
   /** Passes each symbol, encoded for the block, and its sender to {@code consumer}. */
-  public void forEachSymbol(boolean withPayloads, ObjIntConsumer<byte[]> consumer) {
-    SymbolFormat block = createFormat(withPayloads);
+  void forEachSymbol(ObjIntConsumer<byte[]> consumer) {
+    SymbolFormat block = createFormat();
     Map<GenerationInfo, Integer> columns = new HashMap<>();
     int column = 0;
     for (Map.Entry<GenerationInfo, GenerationBuffer> entry : buffers.entrySet()) {
       SymbolFormat format = RlncContentEngine.createFormat(entry.getKey());
-      GenerationBuffer buffer = entry.getValue();
-      for (int index = 0; index < buffer.getHeldCount(); index++) {
+      Decoder symbols = entry.getValue().getSymbols();
+      for (int index = 0; index < symbols.getHeldCount(); index++) {
         consumer.accept(
-            widenSymbol(buffer.copySymbol(index, withPayloads), format, block, column),
-            buffer.getSenderId(index));
+            widenSymbol(symbols.copySymbol(index), format, block, column),
+            entry.getValue().getSenderId(index));
       }
       columns.put(entry.getKey(), column);
       column += format.symbolCount();
     }
     for (Window window : windows) {
-      byte[][] rows = reduceSymbols(window, block, columns, withPayloads);
+      byte[][] rows = reduceSymbols(window, block, columns);
       for (int row = 0; row < rows.length; row++) {
         consumer.accept(rows[row], window.symbols.get(row).senderId());
       }
@@ -88,8 +182,7 @@ public record WindowSystem(
   private byte[][] reduceSymbols(
       Window window,
       SymbolFormat block,
-      Map<GenerationInfo, Integer> columns,
-      boolean withPayloads) {
+      Map<GenerationInfo, Integer> columns) {
     byte[][] rows = new byte[window.symbols.size()][];
     byte[] term = new byte[SymbolFormat.ID_BYTES];
     Arrays.setAll(rows, row -> createSymbol(block, SymbolFormat.RECODED_SYMBOL_ID));
@@ -103,13 +196,11 @@ public record WindowSystem(
         }
       }
     }
-    if (withPayloads) {
       int payloadOffset = block.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
       byte[][] sums = subtractKnownGenerations(window, block.symbolBytes());
       for (int row = 0; row < rows.length; row++) {
         System.arraycopy(
             sums[row], SymbolFormat.ID_BYTES, rows[row], payloadOffset, block.symbolBytes());
-      }
     }
     return rows;
   }
@@ -158,7 +249,7 @@ public record WindowSystem(
 
   /** Cuts the decoded block into the content of each generation, and returns it if all verify. */
   List<byte[]> splitBlock(byte[] block, ContentPool pool) {
-    int stride = createFormat(true).symbolBytes();
+    int stride = createFormat().symbolBytes();
     List<byte[]> parts = new ArrayList<>();
     int offset = 0;
     for (GenerationInfo generation : buffers.keySet()) {
@@ -172,12 +263,22 @@ public record WindowSystem(
             start,
             Math.min(symbolBytes, content.length - start));
       }
+      parts.add(content);
+      offset += generation.getSymbolCount() * stride;
+    }
+    return verifyContents(parts, pool);
+  }
+
+  /** Returns an immutable array for each of {@code candidates}, or none unless all verify. */
+  private List<byte[]> verifyContents(List<byte[]> candidates, ContentPool pool) {
+    List<byte[]> verified = new ArrayList<>();
+    for (GenerationInfo generation : buffers.keySet()) {
+      byte[] content = candidates.get(verified.size());
       if (!generation.matchesContent(content)) {
         return new ArrayList<>();
       }
-      parts.add(pool.exchangeContent(generation, content));
-      offset += generation.getSymbolCount() * stride;
+      verified.add(pool.exchangeContent(generation, content));
     }
-    return parts;
+    return verified;
   }
 }
