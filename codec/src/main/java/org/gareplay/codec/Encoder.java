@@ -104,7 +104,11 @@ public final class Encoder {
     long[][] payloads =
         workspace.codedPool.reserveZeroRows(workspace.coefficients.getRowCount(), wordCount);
     workspace.multiplier.addProduct(
-        workspace.coefficients, (index, row) -> loadSource(workspace, index, row, wordCount), symbolCount, payloads, wordCount);
+        workspace.coefficients,
+        (index, row) -> loadSource(workspace, index, row, wordCount),
+        symbolCount,
+        payloads,
+        wordCount);
     return payloads;
   }
 

@@ -113,7 +113,9 @@ public final class JointDecoder {
           while (column >= firstColumns[part + 1]) {
             part++;
           }
-          completeParts.get(part).loadSource(workspace, column - firstColumns[part], row, wordCount);
+          completeParts
+              .get(part)
+              .loadSource(workspace, column - firstColumns[part], row, wordCount);
         },
         columnCount,
         targets,

@@ -156,13 +156,13 @@ public final class SharedContent {
 
     private boolean isCorrect(WindowSystem.Window window, SymbolVerifier verifier) {
       return window.symbols().stream()
-              .allMatch(
-                  symbol ->
-                      verifier.verifySymbol(
-                          symbol.bytes(),
-                          symbol.payloadOffset(),
-                          symbol.payloadBytes(),
-                          payload -> matchesPayload(window.generations(), symbol.seed(), payload)));
+          .allMatch(
+              symbol ->
+                  verifier.verifySymbol(
+                      symbol.bytes(),
+                      symbol.payloadOffset(),
+                      symbol.payloadBytes(),
+                      payload -> matchesPayload(window.generations(), symbol.seed(), payload)));
     }
 
     private boolean matchesPayload(List<GenerationInfo> window, int seed, byte[] payload) {

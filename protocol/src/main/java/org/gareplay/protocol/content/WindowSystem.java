@@ -2,22 +2,21 @@ package org.gareplay.protocol.content;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import org.gareplay.codec.CoefficientSource;
 import org.gareplay.codec.Decoder;
 import org.gareplay.codec.Encoder;
 import org.gareplay.codec.JointDecoder;
 import org.gareplay.codec.JointVectors;
-import org.gareplay.codec.SymbolSum;
-
 import org.gareplay.codec.SymbolFormat;
+import org.gareplay.codec.SymbolSum;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The linear system of several incomplete generations: their own symbols, and the window symbols
@@ -180,9 +179,7 @@ public record WindowSystem(
 
   /** Returns the symbols of {@code window} as rows of the block. */
   private byte[][] reduceSymbols(
-      Window window,
-      SymbolFormat block,
-      Map<GenerationInfo, Integer> columns) {
+      Window window, SymbolFormat block, Map<GenerationInfo, Integer> columns) {
     byte[][] rows = new byte[window.symbols.size()][];
     byte[] term = new byte[SymbolFormat.ID_BYTES];
     Arrays.setAll(rows, row -> createSymbol(block, SymbolFormat.RECODED_SYMBOL_ID));
@@ -196,11 +193,11 @@ public record WindowSystem(
         }
       }
     }
-      int payloadOffset = block.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
-      byte[][] sums = subtractKnownGenerations(window, block.symbolBytes());
-      for (int row = 0; row < rows.length; row++) {
-        System.arraycopy(
-            sums[row], SymbolFormat.ID_BYTES, rows[row], payloadOffset, block.symbolBytes());
+    int payloadOffset = block.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
+    byte[][] sums = subtractKnownGenerations(window, block.symbolBytes());
+    for (int row = 0; row < rows.length; row++) {
+      System.arraycopy(
+          sums[row], SymbolFormat.ID_BYTES, rows[row], payloadOffset, block.symbolBytes());
     }
     return rows;
   }
