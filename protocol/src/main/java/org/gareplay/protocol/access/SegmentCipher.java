@@ -19,6 +19,12 @@ public final class SegmentCipher {
   private static final String TRANSFORMATION = "AES/CTR/NoPadding";
   private static final int BLOCK_BYTES = 16;
 
+  /**
+   * HotSpot uses its vectorised CTR code only after thousands of calls. With one call per layer, a
+   * phone never gets there. See journal/joint-decoding.md.
+   */
+  private static final int UPDATE_BYTES = 1024;
+
   private final Cipher keyLayerCipher;
   private final Cipher dependentLayerCipher;
 
@@ -57,15 +63,27 @@ public final class SegmentCipher {
         new SegmentCipher(
             KeyWrapper.unwrapKey(manifest, key), manifest.segment(), encryption.nonce());
     try {
-      // Android's providers may withhold a partial block until doFinal.
       return new LayerChunk(
-          cipher.keyLayerCipher.doFinal(layers.keyBytes()),
-          cipher.dependentLayerCipher.doFinal(layers.dependentBytes()),
+          decryptBytes(cipher.keyLayerCipher, layers.keyBytes()),
+          decryptBytes(cipher.dependentLayerCipher, layers.dependentBytes()),
           layers.durationMs(),
           layers.endOfSegment());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(TRANSFORMATION + " refused " + manifest.segment(), e);
     }
+  }
+
+  private static byte[] decryptBytes(Cipher cipher, byte[] ciphertext)
+      throws GeneralSecurityException {
+    byte[] plaintext = new byte[ciphertext.length];
+    int offset = 0;
+    int outputOffset = 0;
+    for (; ciphertext.length - offset > UPDATE_BYTES; offset += UPDATE_BYTES) {
+      outputOffset += cipher.update(ciphertext, offset, UPDATE_BYTES, plaintext, outputOffset);
+    }
+    // Android's providers may withhold a partial block until doFinal.
+    cipher.doFinal(ciphertext, offset, ciphertext.length - offset, plaintext, outputOffset);
+    return plaintext;
   }
 
   /** Encrypts the segment's next chunk. Each layer keeps its length. */
