@@ -19,7 +19,7 @@ public final class JointDecoder {
     this.parts = parts;
     this.completeParts = completeParts;
     this.sums = sums;
-    vectors = new JointVectors(parts, sums, false);
+    vectors = new JointVectors(parts, sums);
     wordCount = vectors.format.symbolBytes() / 8;
   }
 

@@ -11,56 +11,42 @@ public final class JointVectors extends CoefficientSource {
   private final List<? extends CoefficientSource> parts;
   private final List<SymbolSum> sums;
 
-  /** Whether a part with a null space has one column per dimension, and holds no symbols. */
-  private final boolean reduced;
-
   /** The first column and the first symbol index of each part, then those after the last part. */
   final int[] firstColumns;
 
   final int[] firstIndices;
 
-  JointVectors(List<? extends CoefficientSource> parts, List<SymbolSum> sums, boolean reduced) {
-    super(createFormat(parts, reduced));
+  JointVectors(List<? extends CoefficientSource> parts, List<SymbolSum> sums) {
+    super(createFormat(parts));
     this.parts = parts;
     this.sums = sums;
-    this.reduced = reduced;
     firstColumns = new int[parts.size() + 1];
     firstIndices = new int[parts.size() + 1];
     for (int part = 0; part < parts.size(); part++) {
       CoefficientSource symbols = parts.get(part);
-      boolean projected = reduced && symbols.updateNullSpace() != null;
-      firstColumns[part + 1] = firstColumns[part] + countColumns(symbols, reduced);
-      firstIndices[part + 1] = firstIndices[part] + (projected ? 0 : symbols.getHeldCount());
+      firstColumns[part + 1] = firstColumns[part] + symbols.format.symbolCount();
+      firstIndices[part + 1] = firstIndices[part] + symbols.getHeldCount();
     }
   }
 
   /**
-   * Returns the exact number of further symbols that {@code parts} need together. The symbols of a
-   * part that already tracks its null space are not eliminated again.
+   * Returns the exact number of further symbols that {@code parts} need together.
    *
    * @param sums their first terms belong to {@code parts}; later ones are ignored
    */
   public static int computeDeficit(List<? extends CoefficientSource> parts, List<SymbolSum> sums) {
-    JointVectors vectors = new JointVectors(parts, sums, true);
-    return vectors.firstColumns[parts.size()]
-        - Workspace.getCurrent().elimination.computeRank(vectors);
+    JointVectors vectors = new JointVectors(parts, sums);
+    return vectors.format.symbolCount() - Workspace.getCurrent().elimination.computeRank(vectors);
   }
 
-  private static SymbolFormat createFormat(
-      List<? extends CoefficientSource> parts, boolean reduced) {
-    int columnCount = 0;
+  private static SymbolFormat createFormat(List<? extends CoefficientSource> parts) {
+    int symbolCount = 0;
     int symbolBytes = 0;
     for (CoefficientSource part : parts) {
-      columnCount += countColumns(part, reduced);
+      symbolCount += part.format.symbolCount();
       symbolBytes = Math.max(symbolBytes, part.format.symbolBytes());
     }
-    // A format has at least one column. If the parts have none, it stays zero.
-    return new SymbolFormat(Math.max(1, columnCount), symbolBytes);
-  }
-
-  private static int countColumns(CoefficientSource part, boolean reduced) {
-    NullSpace nullSpace = reduced ? part.updateNullSpace() : null;
-    return nullSpace == null ? part.format.symbolCount() : nullSpace.getDimension();
+    return new SymbolFormat(symbolCount, symbolBytes);
   }
 
   /** Returns the part that holds the symbol at {@code index}; for a sum, the number of parts. */
@@ -104,12 +90,7 @@ public final class JointVectors extends CoefficientSource {
     for (int part = 0; part < parts.size(); part++) {
       if (termIds[part] != SymbolSum.NO_TERM) {
         term.loadImplicit(termIds[part], parts.get(part).format.symbolCount());
-        NullSpace nullSpace = reduced ? parts.get(part).updateNullSpace() : null;
-        if (nullSpace == null) {
-          copyTerm(term, part, output);
-        } else {
-          nullSpace.copyInnerProducts(term.elements, output, firstColumns[part]);
-        }
+        copyTerm(term, part, output);
       }
     }
   }
