@@ -6,7 +6,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.gareplay.server.origin.entry.CarriedAccess;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -27,13 +31,18 @@ public final class DirectoryRotation {
     NONE
   }
 
+  interface MountTest {
+    boolean isMounted(Path directory) throws IOException;
+  }
+
   private record Move(Path source, Path target) {}
 
   private DirectoryRotation() {}
 
   /**
    * Appends {@code suffix} to the name of each directory that has been used. Changes nothing if
-   * that fails for one, or if one is in use or does not belong to an origin or a publisher.
+   * that fails for one, or if one is in use or does not belong to an origin or a publisher. A
+   * {@link MountedDirectory} changes last; after a failure there, a repeated call completes it.
    *
    * @param listener receives each old and new path
    */
@@ -43,32 +52,62 @@ public final class DirectoryRotation {
       Revocations revocations,
       BiConsumer<Path, Path> listener)
       throws IOException {
+    rotateDirectories(directories, suffix, revocations, listener, MountedDirectory::isMounted);
+  }
+
+  static void rotateDirectories(
+      List<Path> directories,
+      String suffix,
+      Revocations revocations,
+      BiConsumer<Path, Path> listener,
+      MountTest mounts)
+      throws IOException {
     boolean accessReset = revocations == Revocations.NONE;
-    List<Path> sources = new ArrayList<>();
-    List<Move> moves = new ArrayList<>();
+    Set<Path> sources = new LinkedHashSet<>();
+    for (Path directory : directories) {
+      // A symbolic link keeps pointing to the disk that it selects.
+      sources.add(directory.toRealPath());
+    }
+    List<Move> renames = new ArrayList<>();
+    List<Move> reportedMoves = new ArrayList<>();
+    Map<Path, Path> freshByArchive = new LinkedHashMap<>();
     try (ResourceStack resources = new ResourceStack()) {
-      for (Path directory : directories) {
-        // A symbolic link keeps pointing to the disk that it selects.
-        Path source = directory.toRealPath();
+      for (Path source : sources) {
+        boolean interrupted = Files.exists(source.resolve(FileDisk.INCOMPLETE_ROTATION_FILE));
+        if (interrupted) {
+          resources.addResource(FileDisk.lockForWriting(source));
+          MountedDirectory.undoInterruptedRotation(source);
+        }
         boolean resetNeeded = accessReset && Files.exists(source.resolve(CarriedAccess.FILE_NAME));
-        if (!sources.contains(source) && (resetNeeded || !isUnused(source))) {
+        if (resetNeeded || !isUnused(source)) {
           if (!resetNeeded) {
             checkDirectory(source);
           }
-          resources.addResource(new FileDisk(source));
+          if (!interrupted) {
+            resources.addResource(FileDisk.lockForWriting(source));
+          }
           if (revocations == Revocations.ALL) {
             checkRevocations(source);
           }
-          Path target = Path.of(source + suffix);
+          boolean mounted = mounts.isMounted(source);
+          Path target =
+              mounted ? MountedDirectory.getArchive(source, suffix) : Path.of(source + suffix);
           Path fresh = resources.addResource(new StagedPath(target)).getPath();
           createFreshDirectory(source, fresh, accessReset);
-          sources.add(source);
-          moves.addAll(List.of(new Move(source, target), new Move(fresh, source)));
+          reportedMoves.add(new Move(source, target));
+          if (mounted) {
+            freshByArchive.put(target, fresh);
+          } else {
+            renames.addAll(List.of(new Move(source, target), new Move(fresh, source)));
+          }
         }
       }
-      moveAllOrNone(moves);
+      moveAllOrNone(renames);
+      for (Map.Entry<Path, Path> entry : freshByArchive.entrySet()) {
+        MountedDirectory.replaceEntries(entry.getKey(), entry.getValue());
+      }
     }
-    sources.forEach(source -> listener.accept(source, Path.of(source + suffix)));
+    reportedMoves.forEach(move -> listener.accept(move.source, move.target));
   }
 
   private static void checkRevocations(Path source) throws IOException {
@@ -116,13 +155,12 @@ public final class DirectoryRotation {
   static boolean isUnused(Path directory) throws IOException {
     return Files.isDirectory(directory)
         && Directories.listEntries(directory).stream()
-            .map(entry -> entry.getFileName().toString())
             .allMatch(
-                name ->
-                    name.equals(DirectoryMarkers.RETIRED_FILE)
-                        || name.equals(CarriedAccess.FILE_NAME)
-                        || name.equals("lost+found")
-                        || name.startsWith(StagedPath.TEMPORARY_PREFIX));
+                entry ->
+                    entry.endsWith(DirectoryMarkers.RETIRED_FILE)
+                        || entry.endsWith(CarriedAccess.FILE_NAME)
+                        || MountedDirectory.isPermanent(entry))
+        && Files.notExists(directory.resolve(FileDisk.INCOMPLETE_ROTATION_FILE));
   }
 
   /** Returns the matches that the next replica in {@code directory} must not copy. */

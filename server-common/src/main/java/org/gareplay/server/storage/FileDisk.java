@@ -27,7 +27,10 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} in a directory that only one process at a time, and only its owner, may use. */
 public final class FileDisk implements Disk {
-  private static final String LOCK_FILE = "lock";
+  public static final String LOCK_FILE = "lock";
+
+  /** Exists while {@code match new} moves the files of a mounted directory. */
+  public static final String INCOMPLETE_ROTATION_FILE = "match-new-incomplete";
 
   /** Few, because a disk that shares its time lengthens each call, which would pass for a stall. */
   public static final int SYNC_THREAD_COUNT = 4;
@@ -59,7 +62,16 @@ public final class FileDisk implements Disk {
       }
     }
     Files.createDirectories(directory);
-    lockChannel = acquireLock(directory, openForAppend(LOCK_FILE), /* shared= */ false);
+    lockChannel = lockForWriting(directory);
+    if (Files.exists(directory.resolve(INCOMPLETE_ROTATION_FILE))) {
+      lockChannel.close();
+      throw new IOException("'match new' was interrupted in " + directory + "; run it again");
+    }
+  }
+
+  /** Excludes all other users from {@code directory} until the result is closed. */
+  public static FileChannel lockForWriting(Path directory) throws IOException {
+    return acquireLock(directory, openForAppend(directory.resolve(LOCK_FILE)), /* shared= */ false);
   }
 
   /**
@@ -90,9 +102,9 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private FileChannel openForAppend(String name) throws IOException {
+  private static FileChannel openForAppend(Path file) throws IOException {
     return FileChannel.open(
-        directory.resolve(name),
+        file,
         Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
@@ -139,7 +151,7 @@ public final class FileDisk implements Disk {
     runOperation(
         name,
         () -> {
-          try (FileChannel channel = openForAppend(name)) {
+          try (FileChannel channel = openForAppend(directory.resolve(name))) {
             writeFully(channel, ByteBuffer.wrap(bytes));
             return true;
           }
@@ -184,7 +196,7 @@ public final class FileDisk implements Disk {
     runOperation(
         name,
         () -> {
-          try (FileChannel channel = openForAppend(name)) {
+          try (FileChannel channel = openForAppend(directory.resolve(name))) {
             return channel.truncate(size);
           }
         });
