@@ -80,7 +80,10 @@ class DegradedDiskTest extends ThreeReplicaFixture {
     cluster.assertPublishesWithin(6000);
   }
 
-  /** Fails if the test above is made to pass: see journal/bugs/bug-hung-follower-blocks-inclusion.md. */
+  /**
+   * Fails if the test above is made to pass: see
+   * journal/bugs/bug-hung-follower-blocks-inclusion.md.
+   */
   @Test
   void shouldLoseNothingIfTheSurvivorsRestartAfterAHungInclusion() {
     loseReplica();
