@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.gareplay.emulator.harness.Vacancies.Vacancy;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.scenario.Action;
@@ -376,20 +377,28 @@ final class HeadMonitor {
       }
     }
     vacancies.forEachCluster(clocks::takeSample);
-    vacancies.forEachCluster(this::sampleSuccessors);
+    if (!vacancies.isEmpty()) {
+      Map<Integer, List<PhoneState>> headsByCluster =
+          unstartedHeads.stream()
+              .mapToObj(context.phones::get)
+              .collect(Collectors.groupingBy(context::getCurrentCluster));
+      vacancies.forEachCluster(
+          (cluster, clusterVacancies) ->
+              sampleSuccessors(
+                  cluster, clusterVacancies, headsByCluster.getOrDefault(cluster, List.of())));
+    }
     verifyHandoversBefore(context.getNowUs() - ShareTrial.DURATION_US);
   }
 
   /** Records which vacancies the heads that have not started would fill, if they started now. */
-  private void sampleSuccessors(int cluster, List<Vacancy> clusterVacancies) {
+  private void sampleSuccessors(
+      int cluster, List<Vacancy> clusterVacancies, List<PhoneState> heads) {
     long nowUs = context.getNowUs();
     List<ShareTrial> successors =
-        unstartedHeads.stream()
-            .mapToObj(context.phones::get)
+        heads.stream()
             .filter(
                 phone ->
-                    context.getCurrentCluster(phone) == cluster
-                        && !startedHeads.get(phone.index)
+                    !startedHeads.get(phone.index)
                         && mayStart(phone, nowUs)
                         && roles.sampleIfHead(phone) != null)
             .map(

@@ -79,6 +79,10 @@ final class Vacancies {
     this.isOutOfRange = isOutOfRange;
   }
 
+  boolean isEmpty() {
+    return vacanciesByCluster.isEmpty();
+  }
+
   /** Passes each cluster that has vacancies, and a copy of them, oldest first. */
   void forEachCluster(BiConsumer<Integer, List<Vacancy>> action) {
     vacanciesByCluster.forEach(
