@@ -23,8 +23,8 @@ which the serial phase sorts by time and node. The history therefore depends on 
 count nor the partition size. Phones cannot affect each other inside a window, so a partition needs
 no event queue, only an array of timers and their minimum.
 
-The tower was first planned as one parallel task per sector. It stayed serial: in the arena the
-tower takes 0.17 s and all effects 0.46 s per simulated second.
+The tower was first planned as one parallel task per sector. It stayed serial at first: in the arena the
+tower took 0.17 s and all effects 0.46 s per simulated second. [serial-phase.md](serial-phase.md) moved it.
 
 ## Coefficient-only phones against exact phones
 
