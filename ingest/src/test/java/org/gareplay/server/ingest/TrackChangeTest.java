@@ -33,9 +33,6 @@ class TrackChangeTest {
 
   @TempDir Path directory;
 
-  /**
-   * The second of three parts has the {@code change}. Three parts of AAC would overlap by 70 ms.
-   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -57,15 +54,25 @@ class TrackChangeTest {
       })
   void followsATrackThatChangesAndReturns(Transport transport, String muxer, String change)
       throws Exception {
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    for (int start = 0; start < 6; start += 2) {
-      stream.write(
-          createStream(
-              "-vf trim=%1$d:%2$d -af atrim=%1$d:%2$d -fps_mode passthrough -output_ts_offset 1 -f %3$s %4$s"
-                  .formatted(start, start + 2, muxer, start == 2 ? change : "")));
-    }
+    checkOutput(transferStream(transport, createParts(muxer, change)), TONE.repeat(6));
+  }
 
-    checkOutput(transferStream(transport, stream.toByteArray()), TONE.repeat(6));
+  /** The padding of each part's AAC delays the later sound, within the aligner's 80 ms. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "LISTENER|-streamid 1:0x201 -tables_version 1",
+        "LISTENER|-c:v mpeg2video",
+        "UPLOAD|-mpegts_start_pid 400"
+      })
+  void keepsEachToneOfThreePartsWithAac(Transport transport, String change) throws Exception {
+    Path result = checkFrames(transferStream(transport, createParts("mpegts", change)));
+
+    String tone = NumberedVideo.describeTone(result);
+    for (int second = 0; second < 6; second++) {
+      assertThat(tone.substring(10 * second, 10 * second + 9)).matches("\\.?#{5,6}\\.+");
+    }
   }
 
   /** The audio starts within the only group of pictures. */
@@ -130,14 +137,31 @@ class TrackChangeTest {
             + "\n");
   }
 
+  /** The second of three parts has the {@code change}. */
+  private byte[] createParts(String muxer, String change) throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    for (int start = 0; start < 6; start += 2) {
+      stream.write(
+          createStream(
+              "-vf trim=%1$d:%2$d -af atrim=%1$d:%2$d -fps_mode passthrough -output_ts_offset 1 -f %3$s %4$s"
+                  .formatted(start, start + 2, muxer, start == 2 ? change : "")));
+    }
+    return stream.toByteArray();
+  }
+
   private void checkOutput(Recording recording, String expectedTone) throws IOException {
+    assertThat(NumberedVideo.describeTone(checkFrames(recording))).startsWith(expectedTone);
+  }
+
+  /** Returns the saved recording. */
+  private Path checkFrames(Recording recording) throws IOException {
     Path result = TestVideos.saveRecording(directory, recording);
 
     // A muxer's start offset may differ between the parts, so a frame may be repeated.
     assertThat(NumberedVideo.readFrameIndexes(result).stream().distinct())
         .containsExactlyElementsOf(IntStream.range(0, 180).boxed().toList());
     assertThat(NumberedVideo.readFrameIndexes(result)).isSorted().hasSizeLessThan(184);
-    assertThat(NumberedVideo.describeTone(result)).startsWith(expectedTone);
+    return result;
   }
 
   private Recording transferStream(Transport transport, byte[] stream) throws Exception {

@@ -193,14 +193,17 @@ class TimelineTest extends ShortSegmentFixture {
     cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 1000L * fsyncMs);
     cluster.advanceMs(30_000);
 
-    // On a busy disk, the leader cannot tell whether a deadline will wait for a running sync.
-    long errorMs = fsyncMs > 100 ? fsyncMs : 0;
+    // Until a round on the slow disks has ended, the leader cannot tell that it waits for a sync.
+    int shortenedCount = 0;
     for (Manifest manifest : cluster.edge.manifests.values()) {
       long arrivalMs = cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000;
-      assertThat(manifest.deadlineMs() - arrivalMs)
-          .isBetween(PLAYOUT_DELAY_MS - 2L - errorMs, PLAYOUT_DELAY_MS + 10L + errorMs);
+      long delayMs = manifest.deadlineMs() - arrivalMs;
+      assertThat(delayMs).isBetween(PLAYOUT_DELAY_MS - 2L - fsyncMs, PLAYOUT_DELAY_MS + 10L);
+      shortenedCount += delayMs < PLAYOUT_DELAY_MS - 2 ? 1 : 0;
       assertThat(arrivalMs - manifest.capturedAtMs()).isLessThan(6 * fsyncMs + 10);
     }
+    // That round has the segments of one sync's duration, in two renditions.
+    assertThat(shortenedCount).isLessThanOrEqualTo(fsyncMs < 200 ? 0 : 2 * (fsyncMs / 200 + 1));
     assertThat(cluster.edge.manifests.size()).isGreaterThan(2 * (165 - 6 * fsyncMs / 200 - 2));
   }
 
