@@ -35,7 +35,6 @@ public final class Channel {
   private final Map<Integer, ForeignNode> interferers = new LinkedHashMap<>();
   private int nextInterfererId;
   private long timeUs;
-  private long rangeVersion;
   private boolean mayHaveLateFrames;
   private boolean isCarrierStale;
   private long transmissionCount;
@@ -177,7 +176,7 @@ public final class Channel {
   /** Replaces the settings. Transmissions on the air keep their rate and received powers. */
   public void setSettings(ChannelSettings settings) {
     environment.setSettings(settings);
-    rangeVersion++;
+    environment.rangeVersion++;
     mayHaveLateFrames |= settings.lateShare() > 0;
     isCarrierStale = true;
   }
@@ -185,7 +184,7 @@ public final class Channel {
   /** Moves a phone. Transmissions on the air keep their received powers. */
   public void setPosition(int phone, double xM, double yM) {
     stations[phone].bank.setPosition(stations[phone].bankIndex, xM, yM);
-    rangeVersion++;
+    environment.rangeVersion++;
     mediumAccess.markChanged(stations[phone]);
   }
 
@@ -193,14 +192,14 @@ public final class Channel {
   public void setHeight(int phone, double zM) {
     stations[phone].bank.zM[stations[phone].bankIndex] = (float) zM;
     environment.hasHeights |= zM != 0;
-    rangeVersion++;
+    environment.rangeVersion++;
     mediumAccess.markChanged(stations[phone]);
   }
 
   public void setImpairments(int phone, RadioImpairments impairments) {
     PhoneStation station = stations[phone];
     station.impairments = impairments;
-    rangeVersion++;
+    environment.rangeVersion++;
     station.bank.bodyGains[station.bankIndex] =
         (float) Decibels.toLinear(-impairments.bodyLossDb());
     getPartition(phone).rssiBiasesDb[station.bankIndex] = (float) impairments.rssiBiasDb();
@@ -226,7 +225,7 @@ public final class Channel {
 
   /** Returns a number that changes whenever a result of {@link #isInRange} may change. */
   public long getRangeVersion() {
-    return rangeVersion;
+    return environment.rangeVersion;
   }
 
   /** Powering off discards the queue; a transmission that is on the air completes. */

@@ -11,6 +11,9 @@ final class Environment {
   Thresholds thresholds;
   Propagation propagation;
 
+  /** Changes with each input of the link gains, except for time. */
+  long rangeVersion;
+
   // Propagation skips these terms until a phone has one.
   boolean hasHeights;
   boolean hasBodyLosses;

@@ -114,7 +114,8 @@ final class MediumAccess {
       int signalIndex = environment.eventLog.allocateSignalIndex();
       Transmission transmission =
           new Transmission(
-              environment.config.seed(), signalIndex, station, nowUs, station.takeWaveform(nowUs));
+              environment, signalIndex, station, nowUs, station.takeWaveform(nowUs));
+      station.latestSignalIndex = signalIndex;
       AirEvent event = new AirEvent(nowUs, transmission, /* isStart= */ true);
       receivers.startSignal(environment.eventLog.appendEvent(event), index);
       frameEnds.add(new AirEvent(transmission.endUs, transmission, /* isStart= */ false));

@@ -1,7 +1,6 @@
 package org.gareplay.emulator.channel;
 
 import static org.gareplay.emulator.channel.BitMasks.getLowestIndex;
-import static org.gareplay.emulator.channel.BitMasks.getSignBit;
 
 import org.gareplay.protocol.radio.RadioProfile;
 
@@ -10,8 +9,6 @@ import org.gareplay.protocol.radio.RadioProfile;
  * applies base loss and keeps their counters. Partitions share no mutable state.
  */
 final class Partition {
-  private static final float NEAR_DISTANCE_M = 25;
-
   // Negative, because a frame's key is also hashed with each receiver's node number.
   private static final int BASE_LOSS_COUNTER = -2;
   private static final int FAULT_COUNTER = -3;
@@ -73,22 +70,16 @@ final class Partition {
 
   private void recordHeard(Transmission transmission) {
     long startUs = transmission.startUs;
-    long[] near = receivers.getSignal(transmission.signalIndex).near;
-    float[] squaredDistances = receivers.buffers.squaredDistances;
-    for (int word = 0; word < near.length; word++) {
-      long far = 0;
-      for (long bits = receivers.heard[word]; bits != 0; bits &= bits - 1) {
-        int index = getLowestIndex(word, bits);
-        far |= getSignBit(NEAR_DISTANCE_M * NEAR_DISTANCE_M - squaredDistances[index]) << index;
-      }
-      near[word] = receivers.heard[word] & ~far;
+    Signal signal = receivers.getSignal(transmission.signalIndex);
+    for (int word = 0; word < signal.near.length; word++) {
+      signal.near[word] = receivers.heard[word] & signal.audibleNear[word];
     }
     heardTime.addInterval(receivers.heard, startUs, transmission.endUs);
     controlTime.addInterval(receivers.heard, startUs, startUs + transmission.controlUs);
   }
 
   private void deliverDecoded(Transmission transmission, FrameSink sink) {
-    ReceiverBank.Signal signal = receivers.getSignal(transmission.signalIndex);
+    Signal signal = receivers.getSignal(transmission.signalIndex);
     long lossKey = CounterRandom.hash(transmission.getPayloadKey(), BASE_LOSS_COUNTER);
     for (int word = 0; word < signal.near.length; word++) {
       long kept =

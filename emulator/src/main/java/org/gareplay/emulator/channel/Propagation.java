@@ -55,6 +55,10 @@ final class Propagation {
     this.fadingGains = ricianKDb == null ? createShadowingGains(0) : createFadingGains(ricianKDb);
   }
 
+  long getFadingBlock(long timeUs) {
+    return timeUs / coherenceUs;
+  }
+
   /** Writes the power at which each of {@code receivers} receives {@code transmission}. */
   void computePowers(Transmission transmission, ReceiverBank receivers, double[] powersMw) {
     int count = receivers.size;
@@ -68,7 +72,7 @@ final class Propagation {
     if (receivers.environment.hasBodyLosses) {
       multiplyElements(buffers.medianPowersMw, receivers.bodyGains, count);
     }
-    int blockKey = (int) CounterRandom.hash(fadingKey, transmission.startUs / coherenceUs);
+    int blockKey = (int) CounterRandom.hash(fadingKey, getFadingBlock(transmission.startUs));
     hashSums(receivers.linkKeys, transmission.linkKey, buffers.linkHashes, count);
     hashSums(buffers.linkHashes, blockKey, buffers.fadingHashes, count);
     applyRandomGains(buffers, powersMw, count);

@@ -24,26 +24,10 @@ final class ReceiverBank {
 
   static final int NONE = -1;
 
+  private static final float NEAR_DISTANCE_M = 25;
   private static final int LSIG_US = 4;
   private static final int LSIG_CURVE_OFFSET = ErrorModel.getCurveOffset(Rate.MBPS_6);
   private static final long NEVER_US = Long.MIN_VALUE / 2;
-
-  /** One transmission as the receivers of this bank see it. */
-  static final class Signal {
-    final double[] powersMw;
-
-    /** The receivers that are synchronised to the signal. */
-    private final long[] locked;
-
-    /** The receivers that count for the collision share; filled by the partition. */
-    final long[] near;
-
-    Signal(int capacity) {
-      powersMw = new double[capacity];
-      locked = createMask(capacity);
-      near = createMask(capacity);
-    }
-  }
 
   int size;
   final int[] nodes;
@@ -136,6 +120,9 @@ final class ReceiverBank {
   }
 
   private void copyReceiver(ReceiverBank source, int sourceIndex, int index) {
+    for (Signal signal : signals) {
+      signal.powerKey = null;
+    }
     nodes[index] = source.nodes[sourceIndex];
     xM[index] = source.xM[sourceIndex];
     yM[index] = source.yM[sourceIndex];
@@ -187,7 +174,7 @@ final class ReceiverBank {
   long selectBusy(int word) {
     return transmitting[word]
         | lockedMask[word]
-        | selectAtLeast(word, totalMw, environment.thresholds.busyMw());
+        | (enabled[word] & selectAtLeast(word, totalMw, environment.thresholds.busyMw()));
   }
 
   /** Returns the end of the last reception if it had a payload error, else a time long past. */
@@ -214,18 +201,19 @@ final class ReceiverBank {
   void startSignal(int eventIndex, int senderIndex) {
     Transmission transmission = environment.eventLog.getEvent(eventIndex).transmission();
     Signal signal = getSignal(transmission.signalIndex);
-    environment.propagation.computePowers(transmission, this, signal.powersMw);
+    Signal previous = getSignal(transmission.previousSignalIndex);
+    if (!transmission.powerKey.equals(previous.powerKey)) {
+      computeLinks(transmission, senderIndex, signal);
+    } else if (previous != signal) {
+      signal.copyLinks(previous);
+    }
     if (senderIndex != NONE) {
-      signal.powersMw[senderIndex] = 0;
       setBit(transmitting, senderIndex, true);
       releaseLock(senderIndex, transmission.startUs);
     }
     addPowers(signal.powersMw, totalMw, peakMw, size);
     for (int word = 0; word < getWordCount(size); word++) {
-      heard[word] =
-          transmission.frames.length == 0
-              ? 0
-              : selectAtLeast(word, signal.powersMw, environment.thresholds.detectionMw());
+      heard[word] = signal.audible[word] & enabled[word];
       long detected = selectDetected(word, heard[word] & ~transmitting[word], signal.powersMw);
       for (long bits = detected; bits != 0; bits &= bits - 1) {
         acquireLock(getLowestIndex(word, bits), transmission, signal);
@@ -238,6 +226,29 @@ final class ReceiverBank {
       } else if (event.isStart()) {
         checkHeaders(event.transmission(), transmission);
       }
+    }
+  }
+
+  private void computeLinks(Transmission transmission, int senderIndex, Signal signal) {
+    environment.propagation.computePowers(transmission, this, signal.powersMw);
+    if (senderIndex != NONE) {
+      signal.powersMw[senderIndex] = 0;
+    }
+    signal.powerKey = transmission.powerKey;
+    for (int word = 0; word < getWordCount(size); word++) {
+      long audible =
+          transmission.frames.length == 0
+              ? 0
+              : selectAtLeast(word, signal.powersMw, environment.thresholds.detectionMw());
+      long far = 0;
+      for (long bits = audible; bits != 0; bits &= bits - 1) {
+        int index = getLowestIndex(word, bits);
+        far |=
+            getSignBit(NEAR_DISTANCE_M * NEAR_DISTANCE_M - buffers.squaredDistances[index])
+                << index;
+      }
+      signal.audible[word] = audible;
+      signal.audibleNear[word] = audible & ~far;
     }
   }
 
@@ -283,14 +294,14 @@ final class ReceiverBank {
     }
   }
 
-  /** Returns the enabled receivers whose power is at least {@code thresholdMw}. */
+  /** Returns the receivers whose power is at least {@code thresholdMw}. */
   private long selectAtLeast(int word, double[] powersMw, double thresholdMw) {
     int firstIndex = word * Long.SIZE;
-    long below = 0;
+    long below = -1;
     for (int index = Math.min(size, firstIndex + Long.SIZE) - 1; index >= firstIndex; index--) {
       below = 2 * below + getSignBit(powersMw[index] - thresholdMw);
     }
-    return enabled[word] & ~below;
+    return ~below;
   }
 
   private long selectDetected(int word, long candidates, double[] powersMw) {

@@ -26,6 +26,9 @@ abstract class Station {
   /** Whether {@link MediumAccess} reloads this station in the next window. */
   boolean isChanged;
 
+  /** The signal index of this station's latest transmission, or 0. */
+  int latestSignalIndex;
+
   private final long backoffKey;
   private long backoffCount;
   private int backoffSlots = NO_BACKOFF;

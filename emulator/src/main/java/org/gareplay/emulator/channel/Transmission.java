@@ -22,6 +22,11 @@ final class Transmission {
   /** A small index that no other transmission uses while this one is in the {@link EventLog}. */
   final int signalIndex;
 
+  /** The index whose signal may still hold the powers of an equal {@link #powerKey}. */
+  final int previousSignalIndex;
+
+  final PowerKey powerKey;
+
   /** Mutable; only the MAC uses it. */
   final Station station;
 
@@ -42,7 +47,7 @@ final class Transmission {
 
   private final long randomKey;
 
-  Transmission(long seed, int signalIndex, Station station, long startUs, Waveform waveform) {
+  Transmission(Environment environment, int signalIndex, Station station, long startUs, Waveform waveform) {
     this.signalIndex = signalIndex;
     this.station = station;
     this.sender = station.node;
@@ -52,12 +57,19 @@ final class Transmission {
     this.zM = station.bank.zM[station.bankIndex];
     this.linkKey = station.bank.linkKeys[station.bankIndex];
     this.powerMw = waveform.powerMw();
+    this.previousSignalIndex = station.latestSignalIndex;
+    this.powerKey =
+        new PowerKey(
+            sender,
+            powerMw,
+            environment.propagation.getFadingBlock(startUs),
+            environment.rangeVersion);
     this.curveOffset = waveform.curveOffset();
     this.widthFactor = waveform.widthFactor();
     this.frames = waveform.frames();
     this.endUs = startUs + waveform.durationUs();
     this.randomKey =
-        CounterRandom.hash(CounterRandom.Stream.TRANSMISSION.createKey(seed, sender), startUs);
+        CounterRandom.hash(CounterRandom.Stream.TRANSMISSION.createKey(environment.config.seed(), sender), startUs);
     double controlBytes = 0;
     int sizeBytes = 0;
     for (Frame frame : frames) {
