@@ -69,7 +69,8 @@ final class RowMultiplier {
     }
     int blockCount = (sourceCount - 1) / BucketMultiplier.MAX_SOURCE_COUNT + 1;
     int blockSize = 8 * Gf256.countWords((sourceCount - 1) / blockCount + 1);
-    int targetCount = coefficients.getRowCount();
+    // The symbols of narrow windows are zero in most columns.
+    int targetCount = coefficients.countNonZeroWords() / Gf256.countWords(sourceCount);
     int tablePassCount =
         blockSize / BLOCK_SIZE * estimatePassCount(BLOCK_SIZE, targetCount)
             + estimatePassCount(blockSize % BLOCK_SIZE, targetCount);
