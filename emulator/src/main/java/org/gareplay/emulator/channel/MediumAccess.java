@@ -113,8 +113,7 @@ final class MediumAccess {
     if (hasAccess) {
       int signalIndex = environment.eventLog.allocateSignalIndex();
       Transmission transmission =
-          new Transmission(
-              environment, signalIndex, station, nowUs, station.takeWaveform(nowUs));
+          new Transmission(environment, signalIndex, station, nowUs, station.takeWaveform(nowUs));
       station.latestSignalIndex = signalIndex;
       AirEvent event = new AirEvent(nowUs, transmission, /* isStart= */ true);
       receivers.startSignal(environment.eventLog.appendEvent(event), index);

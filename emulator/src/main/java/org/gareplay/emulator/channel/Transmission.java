@@ -47,7 +47,8 @@ final class Transmission {
 
   private final long randomKey;
 
-  Transmission(Environment environment, int signalIndex, Station station, long startUs, Waveform waveform) {
+  Transmission(
+      Environment environment, int signalIndex, Station station, long startUs, Waveform waveform) {
     this.signalIndex = signalIndex;
     this.station = station;
     this.sender = station.node;
@@ -69,7 +70,9 @@ final class Transmission {
     this.frames = waveform.frames();
     this.endUs = startUs + waveform.durationUs();
     this.randomKey =
-        CounterRandom.hash(CounterRandom.Stream.TRANSMISSION.createKey(environment.config.seed(), sender), startUs);
+        CounterRandom.hash(
+            CounterRandom.Stream.TRANSMISSION.createKey(environment.config.seed(), sender),
+            startUs);
     double controlBytes = 0;
     int sizeBytes = 0;
     for (Frame frame : frames) {

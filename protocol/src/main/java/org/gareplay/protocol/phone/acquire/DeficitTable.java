@@ -126,11 +126,14 @@ final class DeficitTable {
     fields[row + MATCHED_COUNT] += symbolCount;
   }
 
-  /** Returns the sum of {@link GenerationState#getDeficit} over {@code rows}. */
-  int sumDeficits(int[] rows) {
+  /**
+   * Returns the sum of {@link GenerationState#getDeficit} over {@code rows}, or at least {@code
+   * limit} if it reaches that.
+   */
+  int sumDeficits(int[] rows, int limit) {
     int sum = 0;
-    for (int row : rows) {
-      sum += Math.min(fields[row + OWN_DEFICIT], countMissing(row));
+    for (int index = rows.length - 1; index >= 0 && sum < limit; index--) {
+      sum += Math.min(fields[rows[index] + OWN_DEFICIT], countMissing(rows[index]));
     }
     return sum;
   }

@@ -3,13 +3,13 @@ package org.gareplay.protocol.phone.acquire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.gareplay.codec.SymbolFormat;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.collection.LongMap;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.WindowSymbol;
@@ -41,7 +41,7 @@ final class WindowDecoder {
 
   private static final class Window {
     final List<GenerationState> generations;
-    final List<GenerationInfo> infos = new ArrayList<>();
+    final List<GenerationInfo> infos;
     final List<WindowSymbol> symbols = new ArrayList<>();
 
     // Frames and matchings read only the following fields, so that they follow few references.
@@ -63,6 +63,7 @@ final class WindowDecoder {
 
     Window(List<GenerationState> generations) {
       this.generations = generations;
+      infos = new ArrayList<>(generations.size());
       generations.forEach(generation -> infos.add(generation.info));
       span = generations.size();
       newest = generations.get(span - 1);
@@ -143,10 +144,12 @@ final class WindowDecoder {
       return AddResult.MALFORMED;
     }
     Window known = findWindow(newest, symbol.span());
-    Window window = known != null ? known : new Window(cache.listWindow(newest, symbol.span()));
-    if (window.span < symbol.span()) {
+    List<GenerationState> generations =
+        known != null ? known.generations : cache.listWindow(newest, symbol.span());
+    if (known == null && generations.size() < symbol.span()) {
       return AddResult.RECORDS_MISSING;
     }
+    Window window = known != null ? known : new Window(generations);
     if (symbol.span() != window.span
         || symbol.checksum() != window.checksum
         || symbol.payloadBytes() != window.payloadBytes) {
@@ -163,14 +166,28 @@ final class WindowDecoder {
       }
       window.rows = table.acquireRows(window.generations);
       windowAdded = true;
-      windows.add(window);
-      windows.sort(LATEST_START_FIRST);
+      windows.add(findInsertionIndex(window), window);
       pendingCount = 0;
     }
     if (window.addSymbol(symbol)) {
       onSymbolAdded();
     }
     return AddResult.CONSUMED;
+  }
+
+  /** Returns the index after each window that starts no earlier than {@code window}. */
+  private int findInsertionIndex(Window window) {
+    int low = 0;
+    int high = windows.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (LATEST_START_FIRST.compare(windows.get(middle), window) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private @Nullable Window findWindow(GenerationState newest, int span) {
@@ -225,8 +242,8 @@ final class WindowDecoder {
     table.storeMatching();
     matchedAtUs = timer.getNowUs();
     pendingCount = Integer.MAX_VALUE;
-    for (Window window : windows) {
-      int missingCount = table.sumDeficits(window.rows);
+    for (int index = windows.size() - 1; index >= 0 && pendingCount > 1; index--) {
+      int missingCount = table.sumDeficits(windows.get(index).rows, pendingCount);
       pendingCount = missingCount > 0 ? Math.min(pendingCount, missingCount) : pendingCount;
     }
   }
@@ -274,8 +291,11 @@ final class WindowDecoder {
         }
       }
     }
-    if (unknowns.stream().mapToInt(generation -> generation.symbolCount).sum()
-        > SymbolFormat.MAX_SYMBOL_COUNT) {
+    int symbolCount = 0;
+    for (GenerationState generation : unknowns) {
+      symbolCount += generation.symbolCount;
+    }
+    if (symbolCount > SymbolFormat.MAX_SYMBOL_COUNT) {
       return false;
     }
     Map<GenerationInfo, GenerationBuffer> buffers = new LinkedHashMap<>();
@@ -286,11 +306,10 @@ final class WindowDecoder {
                 generation.buffer == null
                     ? engine.createBuffer(generation.info)
                     : generation.buffer));
-    Map<GenerationInfo, byte[]> contents = new HashMap<>();
+    LongMap<byte[]> contents = new LongMap<>();
     List<WindowSystem.Window> equations = new ArrayList<>();
     for (Window window : matchedWindows) {
-      if (window.generations.stream()
-          .allMatch(generation -> generation.complete || unknowns.contains(generation))) {
+      if (dependsOnlyOn(window, unknowns)) {
         if (!loadContents(window, contents)) {
           return true;
         }
@@ -300,7 +319,7 @@ final class WindowDecoder {
     WindowSystem.Solution solution =
         engine.solveSystem(
             new WindowSystem(
-                buffers, equations, info -> Objects.requireNonNull(contents.get(info))));
+                buffers, equations, info -> Objects.requireNonNull(contents.get(info.id()))));
     unknowns.get(0).surplusCount += solution.deficit();
     listener.onAttempt(unknowns, solution);
     return true;
@@ -314,14 +333,26 @@ final class WindowDecoder {
     }
   }
 
+  private static boolean dependsOnlyOn(Window window, List<GenerationState> unknowns) {
+    for (GenerationState generation : window.generations) {
+      if (!generation.complete && !unknowns.contains(generation)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns false if the store has lost a generation, which is then incomplete again. */
-  private boolean loadContents(Window window, Map<GenerationInfo, byte[]> contents) {
-    return window.generations.stream()
-        .allMatch(
-            generation ->
-                !generation.complete
-                    || contents.computeIfAbsent(
-                            generation.info, unused -> cache.loadContent(generation))
-                        != null);
+  private boolean loadContents(Window window, LongMap<byte[]> contents) {
+    for (GenerationState generation : window.generations) {
+      if (generation.complete && contents.get(generation.info.id()) == null) {
+        byte[] content = cache.loadContent(generation);
+        if (content == null) {
+          return false;
+        }
+        contents.put(generation.info.id(), content);
+      }
+    }
+    return true;
   }
 }
