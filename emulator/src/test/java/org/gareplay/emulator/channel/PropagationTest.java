@@ -8,6 +8,7 @@ import java.util.List;
 import org.apache.commons.math3.stat.StatUtils;
 import org.apache.commons.math3.stat.correlation.PearsonsCorrelation;
 import org.gareplay.emulator.channel.ChannelFixture.Delivery;
+import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,26 @@ class PropagationTest {
 
     channel.setPosition(2, 8, 6);
     assertThat(measureGainsDb(0, 1000)).containsExactly(new double[] {-30, -30}, within(0.03));
+  }
+
+  @Test
+  void consecutiveFramesOfOneSenderFollowEachChangeOfTheLink() {
+    Channel channel = fixture.createChannel(0, 1);
+    int[] powersDbm = {15, 15, 5, 5, 5};
+    for (int index = 0; index < powersDbm.length; index++) {
+      if (index == 3) {
+        channel.setPosition(1, 10, 0);
+      }
+      fixture.sendFrame(0, 3000L * index, Rate.MBPS_6, powersDbm[index]);
+      fixture.runUntil(3000L * (index + 1));
+    }
+    fixture.runUntil(20_000);
+
+    assertThat(
+            fixture.deliveries.stream()
+                .mapToDouble(delivery -> delivery.rssiDbm() - RSSI_AT_1_M_DBM)
+                .toArray())
+        .containsExactly(new double[] {0, 0, -10, -40, -40}, within(0.03));
   }
 
   @Test
