@@ -64,6 +64,13 @@ public final class LongMap<V> {
     return value;
   }
 
+  /** Removes the oldest entry, if there is one. */
+  public void removeOldest() {
+    if (startIndex < endIndex) {
+      remove(keys[startIndex]);
+    }
+  }
+
   /** Visits the entries, oldest first. */
   public void visitEntries(Visitor<V> visitor) {
     for (int index = startIndex; index < endIndex; index++) {

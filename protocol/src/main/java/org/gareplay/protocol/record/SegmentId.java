@@ -55,7 +55,8 @@ public record SegmentId(int streamId, int number, int rendition) implements Comp
     return new SegmentId((int) (bits >> 32), (int) bits & MAX_NUMBER, (int) bits >>> NUMBER_BITS);
   }
 
-  long toBits() {
+  /** Returns the encoding, which identifies a segment whose fields are in range. */
+  public long toBits() {
     return (long) streamId << 32 | (long) rendition << NUMBER_BITS | (number & MAX_NUMBER);
   }
 }

@@ -26,6 +26,9 @@ class LongMapTest {
       if (random.nextInt(10) < (step / 2000 % 2 == 0 ? 9 : 1)) {
         map.put(key, step);
         expected.put(key, step);
+      } else if (step % 7 == 0) {
+        map.removeOldest();
+        expected.keySet().stream().findFirst().ifPresent(expected::remove);
       } else {
         assertThat(map.remove(key)).isEqualTo(expected.remove(key));
       }

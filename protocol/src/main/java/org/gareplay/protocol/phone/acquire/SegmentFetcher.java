@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.FrameSender;
@@ -46,10 +44,6 @@ public final class SegmentFetcher {
    */
   private static final double MEMBER_WINDOW_SHARE = 1.0 / 6;
 
-  private static final int MAX_OVERHEARD_COUNT = 4 * FrameBody.ReplayRequest.MAX_PART_COUNT;
-
-  private record OverheardRequest(Part part, long heardAtUs) {}
-
   private final LocalTimer timer;
   private final Counters counters;
   private final Locality locality;
@@ -60,7 +54,7 @@ public final class SegmentFetcher {
   private final DirectRequests direct;
   private final HeadActivity heads;
   private final Consumer<FrameBody.ReplayRequest> localHead;
-  private final Map<SegmentId, OverheardRequest> overheard = new LinkedHashMap<>();
+  private final OverheardRequests overheard = new OverheardRequests();
   private final Need need = new Need();
   private final Deque<FrameBody.ReplayRequest> copies = new ArrayDeque<>();
   private List<SegmentId> segments = Collections.emptyList();
@@ -151,9 +145,8 @@ public final class SegmentFetcher {
 
   /** Returns whether this phone or a neighbour asks for {@code id}, or heads are sending it. */
   public boolean isRequested(SegmentId id) {
-    OverheardRequest request = overheard.get(id);
     SegmentState segment = cache.findSegment(id);
-    return (request != null && timer.getNowUs() - request.heardAtUs < 4 * RENEWAL_US)
+    return overheard.findRequest(id, timer.getNowUs() - 4 * RENEWAL_US) != null
         || (segment != null && isOnAir(segment));
   }
 
@@ -187,22 +180,7 @@ public final class SegmentFetcher {
 
   public void onReplayRequest(FrameBody.ReplayRequest request) {
     overheardAtUs = timer.getNowUs();
-    recordParts(request);
-  }
-
-  private void recordParts(FrameBody.ReplayRequest request) {
-    for (Part part : request.parts()) {
-      overheard.merge(
-          part.segment(),
-          new OverheardRequest(part, timer.getNowUs()),
-          (previous, latest) ->
-              timer.getNowUs() - previous.heardAtUs < RENEWAL_US / 2
-                  ? new OverheardRequest(previous.part.mergeWith(part), previous.heardAtUs)
-                  : latest);
-      if (overheard.size() > MAX_OVERHEARD_COUNT) {
-        overheard.remove(overheard.keySet().iterator().next());
-      }
-    }
+    overheard.addRequest(request, timer.getNowUs());
   }
 
   /**
@@ -255,9 +233,11 @@ public final class SegmentFetcher {
         records.requestRecord(RecordKey.forManifest(id), RecordRequests.Route.TOWER_FIRST);
       } else {
         known.add(segment);
-        segment.generations.stream()
-            .filter(generation -> !generation.complete)
-            .forEach(cache::activateGeneration);
+        for (GenerationState generation : segment.generations) {
+          if (!generation.complete) {
+            cache.activateGeneration(generation);
+          }
+        }
       }
     }
     return known;
@@ -277,7 +257,7 @@ public final class SegmentFetcher {
       ladder.recordRadioRequest(need, 0);
       FrameBody.ReplayRequest request =
           new FrameBody.ReplayRequest(listUnrequestedParts(known, RENEWAL_US / 2));
-      recordParts(request);
+      overheard.addRequest(request, timer.getNowUs());
       localHead.accept(request);
       // In a crowd that waits, a neighbour repeats what is lost.
       boolean crowded = late && timer.getNowUs() - overheardAtUs < 2 * RENEWAL_US;
@@ -347,15 +327,13 @@ public final class SegmentFetcher {
     List<Part> parts = new ArrayList<>();
     int generationCount = 0;
     for (SegmentState segment : known) {
-      OverheardRequest request = overheard.get(segment.id);
+      OverheardRequests.Request request =
+          overheard.findRequest(segment.id, timer.getNowUs() - maxAgeUs);
       List<Integer> deficits = new ArrayList<>();
       for (GenerationState generation : segment.generations) {
         int deficit = needsReplay(generation) ? Math.min(Part.WHOLE, generation.getDeficit()) : 0;
         // The answer to half of a deficit has a margin, and the next request takes the rest.
-        boolean covered =
-            request != null
-                && timer.getNowUs() - request.heardAtUs < maxAgeUs
-                && 2 * request.part.getDeficit(deficits.size()) >= deficit;
+        boolean covered = request != null && 2 * request.getDeficit(deficits.size()) >= deficit;
         deficits.add(covered ? 0 : deficit);
       }
       Part part = new Part(segment.id, deficits);
