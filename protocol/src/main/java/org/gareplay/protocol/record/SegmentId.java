@@ -26,7 +26,7 @@ public record SegmentId(int streamId, int number, int rendition) implements Comp
   }
 
   public SegmentId withRendition(int newRendition) {
-    return new SegmentId(streamId, number, newRendition);
+    return newRendition == rendition ? this : new SegmentId(streamId, number, newRendition);
   }
 
   /** Returns whether this is an earlier segment of the same stream, in any rendition. */

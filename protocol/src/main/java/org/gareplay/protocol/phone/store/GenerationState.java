@@ -111,9 +111,7 @@ public final class GenerationState {
 
   /** Returns whether so little is missing that feedback, not a replay request, asks for it. */
   public boolean isRepairable() {
-    return 2 * getDeficit() <= symbolCount
-        || (2 * symbolCount < segment.getSymbolCount() - segment.getDeficit()
-            && segment.isMostlyHeld());
+    return 2 * getDeficit() <= symbolCount || segment.isMostlyHeld(2 * symbolCount + 1);
   }
 
   /**

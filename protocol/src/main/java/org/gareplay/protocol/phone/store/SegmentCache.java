@@ -3,6 +3,7 @@ package org.gareplay.protocol.phone.store;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class SegmentCache {
   private final SegmentQuota emptySegments = new SegmentQuota(2, MAX_EMPTY_MS);
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
+  private int retainedBytes;
   private long packDueUs = Times.NEVER_US;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
@@ -162,12 +164,13 @@ public final class SegmentCache {
    * The run ends early at one that is unknown.
    */
   public List<GenerationState> listWindow(GenerationState newest, int span) {
-    List<GenerationState> window = new ArrayList<>();
+    List<GenerationState> window = new ArrayList<>(span);
     for (GenerationState next = newest;
         next != null;
         next = window.size() < span ? findPrevious(next) : null) {
-      window.add(0, next);
+      window.add(next);
     }
+    Collections.reverse(window);
     return window;
   }
 
@@ -297,7 +300,7 @@ public final class SegmentCache {
     generation.buffer = null;
     generations.removeGeneration(generation);
     activeGenerations.remove(generation);
-    retainedGenerations.remove(generation);
+    removeRetained(generation);
   }
 
   public void activateGeneration(GenerationState generation) {
@@ -306,7 +309,7 @@ public final class SegmentCache {
       generation.activatedAtUs = timer.getNowUs();
       generation.progressAtUs = timer.getNowUs();
       activeGenerations.add(generation);
-      retainedGenerations.remove(generation);
+      removeRetained(generation);
       timer.scheduleTimer(timer.getNowUs() + locality.getSymbolGapUs());
     }
   }
@@ -336,10 +339,15 @@ public final class SegmentCache {
       return;
     }
     retainedGenerations.addLast(generation);
-    while (retainedGenerations.stream().mapToInt(retained -> retained.info.length()).sum()
-        > MAX_RETAINED_BYTES) {
-      retainedGenerations.removeFirst().buffer = null;
+    retainedBytes += generation.info.length();
+    while (retainedBytes > MAX_RETAINED_BYTES) {
+      retainedGenerations.getFirst().buffer = null;
+      removeRetained(retainedGenerations.getFirst());
     }
+  }
+
+  private void removeRetained(GenerationState generation) {
+    retainedBytes -= retainedGenerations.remove(generation) ? generation.info.length() : 0;
   }
 
   public void storeContent(GenerationState generation, byte[] content) {

@@ -73,7 +73,18 @@ public final class SegmentState {
 
   /** Returns whether repair costs less than any other rendition of at least half the bitrate. */
   public boolean isMostlyHeld() {
-    return 2 * getHeldShare() >= 1;
+    return isMostlyHeld(0);
+  }
+
+  /** Returns whether at least half of the symbols are held, and at least {@code minHeldCount}. */
+  boolean isMostlyHeld(int minHeldCount) {
+    int symbolCount = 0;
+    int deficit = 0;
+    for (int index = 0; index < generations.size(); index++) {
+      symbolCount += generations.get(index).symbolCount;
+      deficit += generations.get(index).getDeficit();
+    }
+    return 2 * deficit <= symbolCount && symbolCount - deficit >= minHeldCount;
   }
 
   /** Returns the duration; the longest possible one until the manifest is known. */
