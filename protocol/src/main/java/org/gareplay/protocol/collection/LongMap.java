@@ -1,12 +1,14 @@
 package org.gareplay.protocol.collection;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map with {@code long} keys that iterates in insertion order. An entry takes about 21 bytes, and
- * no object of its own; see journal/phone-memory.md.
+ * A map with {@code long} keys that iterates in insertion order. An entry takes about 21 bytes, or
+ * 12 if its value holds its key, and no object of its own; see journal/phone-memory.md.
  */
 public final class LongMap<V> {
   private static final int MIN_CAPACITY = 4;
@@ -18,8 +20,11 @@ public final class LongMap<V> {
     boolean visitEntry(long key, V value);
   }
 
+  /** If set, it replaces {@link #keys}, which stays empty. */
+  private final @Nullable ToLongFunction<V> keyFunction;
+
   // The entries in insertion order. A removed one has a null value until the next compaction.
-  private long[] keys = new long[MIN_CAPACITY];
+  private long[] keys;
   private @Nullable Object[] values = new Object[MIN_CAPACITY];
 
   /** A hash table with linear probing, of entry indexes plus 1. A free slot is 0. */
@@ -27,6 +32,17 @@ public final class LongMap<V> {
 
   private int startIndex;
   private int endIndex;
+
+  public LongMap() {
+    keyFunction = null;
+    keys = new long[MIN_CAPACITY];
+  }
+
+  /** Creates a map that stores no keys, because {@code keyFunction} returns each value's key. */
+  public LongMap(ToLongFunction<V> keyFunction) {
+    this.keyFunction = keyFunction;
+    keys = new long[0];
+  }
 
   public boolean containsKey(long key) {
     return slots[findSlot(key)] != 0;
@@ -41,11 +57,11 @@ public final class LongMap<V> {
   public void put(long key, V value) {
     int slot = findSlot(key);
     if (slots[slot] == 0) {
-      if (endIndex == keys.length) {
+      if (endIndex == values.length) {
         compactEntries();
         slot = findSlot(key);
       }
-      keys[endIndex++] = key;
+      setKey(endIndex++, key);
       slots[slot] = endIndex;
     }
     values[slots[slot] - 1] = value;
@@ -67,7 +83,7 @@ public final class LongMap<V> {
   /** Removes the oldest entry, if there is one. */
   public void removeOldest() {
     if (startIndex < endIndex) {
-      remove(keys[startIndex]);
+      remove(getKey(startIndex));
     }
   }
 
@@ -75,7 +91,7 @@ public final class LongMap<V> {
   public void visitEntries(Visitor<V> visitor) {
     for (int index = startIndex; index < endIndex; index++) {
       V value = getValue(index);
-      if (value != null && !visitor.visitEntry(keys[index], value)) {
+      if (value != null && !visitor.visitEntry(getKey(index), value)) {
         return;
       }
     }
@@ -94,10 +110,24 @@ public final class LongMap<V> {
     return (V) values[index];
   }
 
+  /** Returns the key of an entry that has not been removed. */
+  private long getKey(int index) {
+    return keyFunction == null
+        ? keys[index]
+        : keyFunction.applyAsLong(Objects.requireNonNull(getValue(index)));
+  }
+
+  private void setKey(int index, long key) {
+    if (keyFunction == null) {
+      keys[index] = key;
+    }
+  }
+
   /** Returns the slot of {@code key}, or the free one that it would take. */
   private int findSlot(long key) {
     int slot = (int) ((((key * HASH_MULTIPLIER) >>> 32) * slots.length) >>> 32);
-    while (slots[slot] != 0 && (keys[slots[slot] - 1] != key || values[slots[slot] - 1] == null)) {
+    while (slots[slot] != 0
+        && (values[slots[slot] - 1] == null || getKey(slots[slot] - 1) != key)) {
       slot = slot + 1 == slots.length ? 0 : slot + 1;
     }
     return slot;
@@ -108,7 +138,7 @@ public final class LongMap<V> {
     int count = 0;
     for (int index = startIndex; index < endIndex; index++) {
       if (values[index] != null) {
-        keys[count] = keys[index];
+        setKey(count, getKey(index));
         values[count++] = values[index];
       }
     }
@@ -116,15 +146,15 @@ public final class LongMap<V> {
     startIndex = 0;
     endIndex = count;
     int capacity = MIN_CAPACITY + count + count / 3;
-    if (keys.length <= count + count / 5 || keys.length > 2 * capacity) {
-      keys = Arrays.copyOf(keys, capacity);
+    if (values.length <= count + count / 5 || values.length > 2 * capacity) {
+      keys = keyFunction == null ? Arrays.copyOf(keys, capacity) : keys;
       values = Arrays.copyOf(values, capacity);
       slots = createSlots(capacity);
     } else {
       Arrays.fill(slots, 0);
     }
     for (int index = 0; index < count; index++) {
-      slots[findSlot(keys[index])] = index + 1;
+      slots[findSlot(getKey(index))] = index + 1;
     }
   }
 

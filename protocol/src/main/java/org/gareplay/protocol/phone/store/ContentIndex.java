@@ -16,7 +16,7 @@ final class ContentIndex {
   /** The entries from before the start, which are older than all others. */
   private final LongMap<Integer> restoredSizes = new LongMap<>();
 
-  private final LongMap<GenerationInfo> written = new LongMap<>();
+  private final LongMap<GenerationInfo> written = new LongMap<>(GenerationInfo::id);
   private long totalBytes;
 
   ContentIndex(ContentStore store, long limitBytes) {

@@ -22,7 +22,7 @@ final class GenerationIndex {
   private final LongMap<GenerationState> unpacked = new LongMap<>();
 
   /** The packed generations that {@link ContentIndex#findWritten} does not return. */
-  private final LongMap<GenerationInfo> packedWithoutContent = new LongMap<>();
+  private final LongMap<GenerationInfo> packedWithoutContent = new LongMap<>(GenerationInfo::id);
 
   private final List<SegmentState> unpackedSegments = new ArrayList<>();
   private final List<SegmentCache.ReferenceSource> referenceSources = new ArrayList<>();
