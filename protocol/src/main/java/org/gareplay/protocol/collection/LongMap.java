@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A map with {@code long} keys that iterates in insertion order. An entry takes about 21 bytes, or
- * 12 if its value holds its key, and no object of its own; see journal/phone-memory.md.
+ * 12 if its value holds its key, and no object of its own; see journal/packed-segments.md.
  */
 public final class LongMap<V> {
   private static final int MIN_CAPACITY = 4;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds generations by identifier. Those of an idle segment are {@linkplain GenerationPacker
- * packed}, and become objects again when they are looked up; see journal/phone-memory.md.
+ * packed}, and become objects again when they are looked up; see journal/packed-segments.md.
  */
 final class GenerationIndex {
   private static final int RECENT_LOOKUP_COUNT = 64;
