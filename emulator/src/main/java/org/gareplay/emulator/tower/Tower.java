@@ -179,9 +179,10 @@ public final class Tower {
 
   /** Returns whether the phone is connected, has coverage, and its sector is not collapsed. */
   public boolean isReachable(int phone) {
-    return downloaders.mayCollapse() || modelTimeUs < model.getCollapseEndUs(phone)
-        ? synchronizeModel().isReachable(phone)
-        : model.hasLink(phone);
+    if (downloaders.mayCollapse() || modelTimeUs < model.getCollapseEndUs(phone)) {
+      return synchronizeModel().isReachable(phone);
+    }
+    return model.hasLink(phone);
   }
 
   /** Returns for how long the phone's downlink has been transferring. */
