@@ -10,6 +10,7 @@ import org.gareplay.protocol.time.Times;
 
 /** One seed of the property test: overlapping faults, and then a time without loss or stalls. */
 final class FaultRun {
+  private static final List<Fault> FAULTS = List.of(Fault.values());
   private static final long FAULTS_START_US = 3_000_000;
   private static final long QUIET_START_US = 9_000_000;
   private static final long END_US = 14_000_000;
@@ -94,7 +95,7 @@ final class FaultRun {
   }
 
   private Fault drawFault() {
-    return Fault.values()[random.nextInt(Fault.values().length)];
+    return FAULTS.get(random.nextInt(FAULTS.size()));
   }
 
   /** Hits a sender, preferably a replacement, or else the standby that would start next. */
