@@ -183,7 +183,9 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
       return getEncoder().encodeSymbol(key);
     }
     ByteBuffer recoded = recodedSymbols.get(~key);
-    return Arrays.copyOfRange(recoded.array(), recoded.position(), recoded.limit());
+    byte[] symbol = new byte[recoded.remaining()];
+    recoded.get(recoded.position(), symbol);
+    return symbol;
   }
 
   @Override
