@@ -38,6 +38,7 @@ public final class Main {
           MomentCommand.class,
           StreamCommand.class,
           ExportCommand.class,
+          ReportCommand.class,
           MatchCommand.class,
           TicketCommand.class,
           OperatorCommand.class,

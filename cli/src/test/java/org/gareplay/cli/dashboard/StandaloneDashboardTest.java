@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,7 @@ class StandaloneDashboardTest {
   private final List<String> pageErrors = new ArrayList<>();
   private KeyDirectory keys;
   private TestBrowser browser;
+  private EdgeServer edge;
 
   @AfterEach
   void stopVenue() {
@@ -135,6 +137,36 @@ class StandaloneDashboardTest {
     assertThat(fans.get(1).locator("body")).containsText("revoked");
     assertThat(dashboard.locator("#phone-count")).hasText("1");
     assertThat(fans.get(0).locator("body")).not().containsText("revoked");
+
+    assertReportSurvivesEdgeRestart(dashboard);
+  }
+
+  private void assertReportSurvivesEdgeRestart(Page dashboard) throws IOException {
+    edge.close();
+    assertThat(runReport("unreachable")).isEqualTo(2);
+    assertThat(directory.resolve("unreachable")).doesNotExist();
+
+    startEdge(VenueFile.readFile(directory.resolve("venue.json")));
+    // The code is 1 if a viewer has reported since the restart, which makes that a gap.
+    assertThat(runReport("report")).isBetween(0, 1);
+    assertThat(directory.resolve("report/match-report.html"))
+        .content()
+        .contains("<td>Halfway line</td>", "<td>North</td>", "<td>Sector 0</td>");
+    assertThat(dashboard.waitForDownload(() -> dashboard.click("#match-report >> text=CSV")).path())
+        .content(StandardCharsets.UTF_8)
+        .contains("\"main\",\"Halfway line\",\"North\"");
+  }
+
+  private int runReport(String outputName) {
+    return Main.createCommandLine()
+        .execute(
+            "report", "--out=" + directory.resolve(outputName), getVenueOption(), getKeysOption());
+  }
+
+  private void startEdge(VenueFile venue) throws IOException {
+    edge =
+        resources.addResource(
+            EdgeServer.start(new EdgeServer.Options(venue, keys, 0), directory.resolve("edge")));
   }
 
   private void startVenue() throws Exception {
@@ -143,7 +175,7 @@ class StandaloneDashboardTest {
     VenueFile venue = createVenue();
     venue.writeFile(directory.resolve("venue.json"));
     resources.addResource(DashboardFixture.startOrigin(venue, keys, directory));
-    resources.addResource(EdgeServer.start(new EdgeServer.Options(venue, keys, 0)));
+    startEdge(venue);
     BuiltInCamera camera =
         new BuiltInCamera(BuiltInCamera.View.MAIN, new StreamFormat(200, 2000, List.of(800)));
     resources
@@ -168,7 +200,7 @@ class StandaloneDashboardTest {
           List.of(new VenueFile.Node(HOST, ports[0], ports[1])),
           List.of(new VenueFile.Node(HOST, ports[2], ports[3])),
           List.of(
-              new VenueFile.Block(0, 0, 0),
+              new VenueFile.Block(0, 0, 0, "North"),
               new VenueFile.Block(200, 0, 0),
               new VenueFile.Block(400, 0, 0)));
     }

@@ -25,6 +25,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.gareplay.server.dashboard.report.ReportClient;
+import org.gareplay.server.dashboard.report.ReportRoutes;
 import org.gareplay.server.origin.entry.Account;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.Failures;
@@ -93,6 +95,7 @@ public final class DashboardServer implements AutoCloseable {
     app.get("/api/session", context -> context.json(getSession(context)));
     app.get("/api/venue", context -> context.json(venue));
     app.get("/api/state", context -> context.json(getState()));
+    new ReportRoutes(new ReportClient(venue, keys)).addRoutes(app);
     app.get(ORIGIN_PREFIX + "*", this::forwardRequest);
     app.post(ORIGIN_PREFIX + "*", this::forwardRequest);
     app.put(ORIGIN_PREFIX + "*", this::forwardRequest);

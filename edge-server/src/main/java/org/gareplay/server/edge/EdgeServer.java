@@ -25,6 +25,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.edge.audience.AudienceService;
 import org.gareplay.server.feed.OriginFeed;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.Connection;
@@ -77,6 +78,7 @@ public final class EdgeServer implements AutoCloseable {
   private final EventLoop loop;
   private final OriginFeed feed;
   private final @Nullable ReceiptWriter receipts;
+  private final AudienceService audience;
   private volatile Set<Integer> unreachableReplicas = Set.of();
   private volatile double sectorMbps;
   private final NodeTimer nodeTimer;
@@ -112,11 +114,12 @@ public final class EdgeServer implements AutoCloseable {
               return options.nodeFactory().apply(config, new SocketHost());
             });
     receipts = dataDirectory == null ? null : new ReceiptWriter(dataDirectory, feed);
+    audience = new AudienceService(feed, dataDirectory);
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
     nodeTimer = new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer);
   }
 
-  /** Starts an edge that keeps its commit receipt only in memory. */
+  /** Starts an edge that keeps its commit receipt and audience records only in memory. */
   public static EdgeServer start(Options options) throws IOException {
     return start(options, null);
   }
@@ -193,6 +196,7 @@ public final class EdgeServer implements AutoCloseable {
       http.close();
     }
     EventLoops.stopEventLoop(loop);
+    audience.close();
     if (receipts != null) {
       receipts.close();
     }
@@ -213,6 +217,7 @@ public final class EdgeServer implements AutoCloseable {
               HttpService.requireToken(context, Role.MONITOR, monitorToken);
               context.json(getReport());
             });
+    audience.addRoutes(http.getRoutes(), monitorToken);
     http.setHealthCheck(() -> getReport().originConnected());
     http.start();
   }
@@ -227,6 +232,7 @@ public final class EdgeServer implements AutoCloseable {
           EdgeStatus status = feed.getEdgeStatus(nowUs);
           window.addSample(getMonotonicMs(), status);
           replicator.exchangePeak(nowUs, status);
+          audience.recordSample(nowUs);
         },
         0,
         StatusWindow.SAMPLE_INTERVAL_MS,

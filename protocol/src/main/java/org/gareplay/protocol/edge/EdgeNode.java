@@ -43,4 +43,9 @@ public interface EdgeNode {
   void setCapacity(long nowUs, EdgeConfig.Capacity capacity);
 
   EdgeStatus getStatus(long nowUs);
+
+  /** Returns what was counted for the match report since the previous call. */
+  default AudienceSample takeAudience(long nowUs) {
+    return AudienceSample.NONE;
+  }
 }

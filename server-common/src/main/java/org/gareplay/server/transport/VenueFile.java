@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.net.URI;
@@ -129,8 +130,21 @@ public record VenueFile(
     }
   }
 
-  /** The centre of a seat block, and the tower sector that covers it. */
-  public record Block(@JsonProperty("x_m") double xM, @JsonProperty("y_m") double yM, int sector) {
+  /**
+   * The centre of a seat block, and the tower sector that covers it.
+   *
+   * @param stand its stand's name in the match report, or empty
+   */
+  public record Block(
+      @JsonProperty("x_m") double xM,
+      @JsonProperty("y_m") double yM,
+      int sector,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          String stand) {
+    public Block(double xM, double yM, int sector) {
+      this(xM, yM, sector, "");
+    }
+
     public Block {
       checkField(Math.abs(xM) <= 1e5, "x_m must be in [-100000, 100000]", xM);
       checkField(Math.abs(yM) <= 1e5, "y_m must be in [-100000, 100000]", yM);
@@ -208,6 +222,11 @@ public record VenueFile(
           if (element instanceof ObjectNode node) {
             node.putIfAbsent("fan_port", IntNode.valueOf(0));
           }
+        }
+      }
+      for (JsonNode element : root.path("blocks")) {
+        if (element instanceof ObjectNode block) {
+          block.putIfAbsent("stand", TextNode.valueOf(""));
         }
       }
       return strictMapper.treeToValue(root, VenueFile.class);

@@ -6,6 +6,7 @@ import { bindAction, createDescription, createElement, getElement, updateList } 
 import './moments.js';
 import { updateOperators } from './operators.js';
 import { describeCoverage, describeDegradation, formatShare, getOutcomeShare } from './outcomes.js';
+import './report.js';
 import { drawBlocks, drawSeats } from './seat-map.js';
 import { fetchSession, showSession } from './session.js';
 import { getStreamTitle, insertStreamTitles } from './stream-titles.js';

@@ -11,6 +11,7 @@ import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
@@ -23,6 +24,7 @@ import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.schedule.ClipPopularity;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.schedule.TowerMeter;
+import org.gareplay.protocol.edge.session.AudienceCounter;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
@@ -77,6 +79,7 @@ public final class Edge implements EdgeNode {
   private final TowerMeter tower = new TowerMeter();
   private EdgeConfig.Capacity declaredCapacity;
   private final PlaybackLedger ledger = new PlaybackLedger();
+  private final AudienceCounter audience = new AudienceCounter();
 
   private long nextTickUs;
   private long directoryDueUs;
@@ -201,6 +204,8 @@ public final class Edge implements EdgeNode {
       sector.getCluster(session).scheduler.invalidateDemand();
     }
     ledger.addReport(session.viewer, status.playback());
+    audience.addReport(
+        nowUs, session.phoneId, status.block(), session.getStatus().playback(), status.playback());
     session.onStatus(nowUs, status);
     recordContact(nowUs, session, status.requestedAtUs());
     sendTimeReply(nowUs, connectionId, status.sentAtUs());
@@ -315,6 +320,7 @@ public final class Edge implements EdgeNode {
   @Override
   public void onRecord(long nowUs, SignedRecord record) {
     ledger.addRecord(record);
+    audience.addRecord(record);
     if (!catalogue.addRecord(record)) {
       return;
     }
@@ -425,6 +431,11 @@ public final class Edge implements EdgeNode {
   @Override
   public void setCapacity(long nowUs, EdgeConfig.Capacity capacity) {
     declaredCapacity = capacity;
+  }
+
+  @Override
+  public AudienceSample takeAudience(long nowUs) {
+    return audience.takeSample(nowUs, counters.toMap().getOrDefault("downlink_bytes", 0L));
   }
 
   @Override

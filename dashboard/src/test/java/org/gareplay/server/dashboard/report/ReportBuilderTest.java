@@ -1,0 +1,133 @@
+package org.gareplay.server.dashboard.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.gareplay.protocol.edge.AudienceSample;
+import org.gareplay.protocol.edge.Viewing;
+import org.gareplay.server.dashboard.report.MatchReport.Figures;
+import org.gareplay.server.dashboard.report.MatchReport.Group;
+import org.gareplay.server.dashboard.report.MatchReport.Incident;
+import org.gareplay.server.edge.audience.AudienceRecorder;
+import org.gareplay.server.edge.audience.AudienceStore;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.VenueFile;
+import org.junit.jupiter.api.Test;
+
+class ReportBuilderTest {
+  /** 2027-01-15T08:00:00Z. */
+  private static final long START_MS = 1_800_000_000_000L;
+
+  private static final String TITLE = "=1+1;@A1 <script>";
+  private static final String STAND = "-Süd & <b>";
+
+  /** One second of two phones. */
+  private static final Viewing HEALTHY = new Viewing(1500, 500, 0, 0, 250_000, 2000 * 900);
+
+  private static final Viewing DEGRADED = new Viewing(1000, 0, 500, 500, 125_000, 1500 * 900);
+
+  private final ReportBuilder builder =
+      new ReportBuilder(
+          List.of(new VenueFile.Block(0, 0, 0, STAND), new VenueFile.Block(50, 0, 0)));
+
+  @Test
+  void sumsTheEdgesByCameraStandAndMinute() throws IOException {
+    builder.addEdge(0, recordEdge(0, HEALTHY, second -> true));
+    builder.addEdge(1, recordEdge(1, DEGRADED, second -> true));
+    MatchReport report = builder.buildReport("00000000", List.of());
+
+    assertThat(report.missing()).isEmpty();
+    assertThat(report.stands())
+        .containsExactly(
+            new Group(STAND, STAND, 2, new Figures(4, 0.75, 1.0, 1.0, 1.0, 900.0)),
+            new Group("Sector 0", "Sector 0", 2, new Figures(3, 0.5, 0.5, 0.75, 0.5, 900.0)));
+    assertThat(report.cameras())
+        .containsExactly(
+            new Group("main", TITLE, 4, new Figures(7, 0.625, 0.75, 0.875, 0.75, 900.0)));
+    assertThat(report.minutes()).extracting(MatchReport.Minute::viewers).containsExactly(4.0, 4.0);
+    assertThat(report.details()).hasSize(4);
+    assertThat(report.tower()).isEqualTo(new MatchReport.Tower(45_000_000, 240_000, 44_760_000));
+    assertThat(report.incidents())
+        .containsExactly(
+            createIncident(
+                "00:00", "01:59", "Sector 0 had moving video for less than 99 % of the time"),
+            createIncident("00:09", "00:12", "An edge had no contact with the origin's leader"),
+            createIncident("00:54", "01:05", "No video from the camera " + TITLE));
+  }
+
+  @Test
+  void statesGapsUnreadableRecordsAndFailedEdgesInEveryFormat() throws IOException {
+    builder.addEdge(0, recordEdge(0, HEALTHY, second -> second <= 20 || second >= 40));
+    builder.addEdge(1, "{\"version\":\n");
+    builder.addFailedEdge(2, "unreachable");
+    MatchReport report = builder.buildReport("00000000", List.of());
+
+    assertThat(report.missing())
+        .containsExactly(
+            "Edge 1 has unreadable records: 1.",
+            "Edge 2 gave no records (unreachable), so its viewers are absent.",
+            "Edge 0 has no record from 2027-01-15T08:00:20Z to 2027-01-15T08:00:40Z.",
+            "Edge 1 has no record from 2027-01-15T08:00:02Z to 2027-01-15T08:01:57Z.");
+    for (ReportFormat format : ReportFormat.values()) {
+      assertThat(new String(format.formatReport(report), UTF_8))
+          .contains(report.missing())
+          .contains("Plays per replay");
+    }
+  }
+
+  @Test
+  void namesStayText() throws IOException {
+    builder.addEdge(0, recordEdge(0, HEALTHY, second -> true));
+    MatchReport report = builder.buildReport("00000000", List.of());
+
+    assertThat(new String(ReportFormat.HTML.formatReport(report), UTF_8))
+        .contains("&lt;script&gt;", "-Süd &amp; &lt;b&gt;")
+        .doesNotContain("<script", "<b>");
+    assertThat(new String(ReportFormat.CSV.formatReport(report), UTF_8))
+        .contains("\"main\",\"'=1+1;'@A1 <script>\",\"'-Süd & <b>\",2.0,2.0,0.75,1.0,");
+    assertThat(
+            Json.MAPPER.readTree(ReportFormat.JSON.formatReport(report)).at("/stands/0").toString())
+        .contains("\"name\":\"" + STAND + "\"", "\"minutes_watched\":4.0");
+  }
+
+  @Test
+  void refusesAMatchWithoutViewers() {
+    builder.addFailedEdge(0, "unreachable");
+    assertThatThrownBy(() -> builder.buildReport("", List.of("00000001")))
+        .hasMessageContainingAll("no edge has recorded a viewer", "unreachable", "00000001");
+  }
+
+  private static Incident createIncident(String start, String end, String description) {
+    return new Incident("2027-01-15T08:" + start + "Z", "2027-01-15T08:" + end + "Z", description);
+  }
+
+  /** Records two minutes, in which the origin and then the camera fail. */
+  private static String recordEdge(int block, Viewing viewing, IntPredicate isRunning)
+      throws IOException {
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      for (int second = 0; second < 120; second++) {
+        if (isRunning.test(second)) {
+          recorder.addSample(
+              1,
+              START_MS + 1000L * second,
+              second < 10 || second > 12,
+              new AudienceSample(
+                  Map.of("main", Map.of(block, viewing)),
+                  Map.of("main", second < 60 ? "Earlier title" : TITLE),
+                  second >= 55 && second <= 65 ? List.of("main") : List.of(),
+                  1000));
+        }
+      }
+      ByteArrayOutputStream lines = new ByteArrayOutputStream();
+      store.copyRecords("00000000", lines);
+      return lines.toString(UTF_8);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.gareplay.server.edge.audience;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.edge.Viewing;
+import org.gareplay.server.transport.Json;
+
+/**
+ * What one edge counted in an uninterrupted part of one minute. Times are UTC.
+ *
+ * @param endMs the time of the last sample, which decides the minute
+ * @param viewing by camera name and block
+ * @param titles by camera name
+ */
+public record AudienceRecord(
+    int version,
+    long startMs,
+    long endMs,
+    long towerBytes,
+    Map<String, Map<Integer, Viewing>> viewing,
+    Map<String, String> titles,
+    List<Outage> outages) {
+  public static final int VERSION = 1;
+  public static final long MINUTE_MS = 60_000;
+
+  /** Writes each {@link Viewing} as an array. */
+  public static final ObjectMapper MAPPER = Json.MAPPER.copy();
+
+  static {
+    MAPPER
+        .configOverride(Viewing.class)
+        .setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY));
+  }
+
+  /** A time without video from {@code source}: a camera's name, or {@link #ORIGIN}. */
+  public record Outage(String source, long startMs, long endMs) {
+    public static final String ORIGIN = "";
+  }
+
+  public AudienceRecord {
+    if (version != VERSION) {
+      throw new IllegalArgumentException("version must be " + VERSION + ", got " + version);
+    }
+  }
+
+  public long computeMinuteMs() {
+    return endMs - endMs % MINUTE_MS;
+  }
+
+  /** Returns the sum of this record and the one that follows it. */
+  AudienceRecord appendRecord(AudienceRecord next) {
+    Map<String, Map<Integer, Viewing>> sums = new HashMap<>();
+    for (AudienceRecord part : List.of(this, next)) {
+      part.viewing.forEach(
+          (camera, blocks) -> {
+            Map<Integer, Viewing> sum = sums.computeIfAbsent(camera, key -> new HashMap<>());
+            blocks.forEach((block, added) -> sum.merge(block, added, Viewing::addViewing));
+          });
+    }
+    Map<String, String> allTitles = new HashMap<>(titles);
+    allTitles.putAll(next.titles);
+    List<Outage> allOutages = new ArrayList<>(outages);
+    for (Outage outage : next.outages) {
+      Outage previous =
+          allOutages.stream()
+              .filter(old -> old.source.equals(outage.source) && old.endMs == outage.startMs)
+              .findAny()
+              .orElse(outage);
+      allOutages.remove(previous);
+      allOutages.add(new Outage(outage.source, previous.startMs, outage.endMs));
+    }
+    return new AudienceRecord(
+        VERSION, startMs, next.endMs, towerBytes + next.towerBytes, sums, allTitles, allOutages);
+  }
+}

@@ -1,0 +1,57 @@
+package org.gareplay.server.edge.audience;
+
+import java.util.List;
+import java.util.UUID;
+import org.gareplay.protocol.edge.AudienceSample;
+import org.gareplay.protocol.record.Directory;
+import org.jspecify.annotations.Nullable;
+
+/** Sums an edge's samples into one {@link AudienceRecord} per minute. */
+public final class AudienceRecorder {
+  /** A longer time between two samples remains a gap between two records. */
+  private static final long MAX_SAMPLE_INTERVAL_MS = 5000;
+
+  private final AudienceStore store;
+  private @Nullable AudienceRecord current;
+  private String currentMatch = "";
+  private String currentName = "";
+
+  public AudienceRecorder(AudienceStore store) {
+    this.store = store;
+  }
+
+  /** Needs a sample about every second. {@code timeMs} is UTC. */
+  public void addSample(long matchId, long timeMs, boolean originConnected, AudienceSample sample) {
+    String match = "%08x".formatted((matchId & Directory.ORIGINAL_MATCH_MASK) >>> 32);
+    AudienceRecord previous = current;
+    if (previous != null
+        && (!match.equals(currentMatch)
+            || timeMs < previous.endMs()
+            || timeMs - previous.endMs() > MAX_SAMPLE_INTERVAL_MS)) {
+      previous = null;
+    }
+    long startMs = previous == null ? timeMs : previous.endMs();
+    List<String> sources =
+        originConnected ? sample.stalledCameras() : List.of(AudienceRecord.Outage.ORIGIN);
+    AudienceRecord record =
+        new AudienceRecord(
+            AudienceRecord.VERSION,
+            startMs,
+            timeMs,
+            sample.towerBytes(),
+            sample.viewing(),
+            sample.titles(),
+            sources.stream()
+                .map(source -> new AudienceRecord.Outage(source, startMs, timeMs))
+                .toList());
+    if (previous != null && previous.computeMinuteMs() == record.computeMinuteMs()) {
+      record = previous.appendRecord(record);
+    } else {
+      // A clock that steps back must not overwrite a record.
+      currentName = "%013d-%s".formatted(timeMs, UUID.randomUUID());
+    }
+    current = record;
+    currentMatch = match;
+    store.putRecord(match, currentName, record);
+  }
+}

@@ -1,0 +1,129 @@
+package org.gareplay.server.edge.audience;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gareplay.server.storage.Directories;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each {@link AudienceRecord} in a file that is replaced atomically. A record stays in memory
+ * until it is durable, so a disk that fails or hangs blocks no caller of {@link #putRecord}.
+ */
+public final class AudienceStore implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(AudienceStore.class);
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{8})-([0-9]{13})-.*\\.json");
+  private static final long CLOSE_TIMEOUT_MS = 1000;
+
+  private final @Nullable Path directory;
+  private final Map<String, AudienceRecord> unwrittenByFileName = new ConcurrentHashMap<>();
+  private final AtomicBoolean writeQueued = new AtomicBoolean();
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("audience", true));
+  private boolean failing;
+
+  /** Without a {@code directory}, all records stay in memory. */
+  public AudienceStore(@Nullable Path directory) {
+    this.directory = directory;
+  }
+
+  /** Replaces the record {@code name}, which starts with its time as 13 digits and a hyphen. */
+  void putRecord(String match, String name, AudienceRecord record) {
+    unwrittenByFileName.put(match + "-" + name + ".json", record);
+    if (directory != null && writeQueued.compareAndSet(false, true)) {
+      thread.execute(() -> writeFiles(Objects.requireNonNull(directory)));
+    }
+  }
+
+  /** Returns the start of each match's latest record, in UTC milliseconds. */
+  public Map<String, Long> listMatches() throws IOException {
+    Map<String, Long> timesMs = new TreeMap<>();
+    for (String name : listFileNames(Map.copyOf(unwrittenByFileName))) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      if (matcher.matches()) {
+        timesMs.merge(matcher.group(1), Long.parseLong(matcher.group(2)), Math::max);
+      }
+    }
+    return timesMs;
+  }
+
+  /** Writes the records of {@code match} as JSON lines, oldest first. */
+  public void copyRecords(String match, OutputStream output) throws IOException {
+    Map<String, AudienceRecord> unwritten = new HashMap<>(unwrittenByFileName);
+    for (String name : listFileNames(unwritten)) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      if (matcher.matches() && matcher.group(1).equals(match)) {
+        AudienceRecord record = unwritten.get(name);
+        output.write(
+            record == null
+                ? Files.readAllBytes(Objects.requireNonNull(directory).resolve(name))
+                : AudienceRecord.MAPPER.writeValueAsBytes(record));
+        output.write('\n');
+      }
+    }
+  }
+
+  private SortedSet<String> listFileNames(Map<String, AudienceRecord> unwritten)
+      throws IOException {
+    SortedSet<String> names = new TreeSet<>(unwritten.keySet());
+    if (directory != null && Files.isDirectory(directory)) {
+      Directories.listEntries(directory).forEach(file -> names.add(file.getFileName().toString()));
+    }
+    return names;
+  }
+
+  private void writeFiles(Path target) {
+    writeQueued.set(false);
+    try {
+      if (!Files.isDirectory(target)) {
+        Files.createDirectories(target);
+        Directories.syncPath(target.toAbsolutePath().resolveSibling(""));
+      }
+      Path partial = target.resolve("partial");
+      for (Map.Entry<String, AudienceRecord> entry : Map.copyOf(unwrittenByFileName).entrySet()) {
+        Files.write(partial, AudienceRecord.MAPPER.writeValueAsBytes(entry.getValue()));
+        Directories.syncPath(partial);
+        Files.move(partial, target.resolve(entry.getKey()), StandardCopyOption.ATOMIC_MOVE);
+        Directories.syncPath(target);
+        unwrittenByFileName.remove(entry.getKey(), entry.getValue());
+      }
+      failing = false;
+    } catch (IOException e) {
+      if (!failing) {
+        logger.error("cannot store the match report's records in {}: {}", target, e.toString());
+      }
+      failing = true;
+    }
+  }
+
+  /** Completes the queued write, unless the disk hangs. */
+  @Override
+  public void close() {
+    if (!thread.isShutdown()) {
+      CompletableFuture<?> written =
+          CompletableFuture.runAsync(() -> {}, thread)
+              .completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      thread.shutdown();
+      written.join();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.gareplay.server.edge.audience;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.edge.AudienceSample;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class AudienceStoreTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final long MATCH_ID = 0xabcdef01_00000001L;
+  private static final AudienceSample SAMPLE = new AudienceSample(Map.of(), Map.of(), List.of(), 1);
+
+  @TempDir Path directory;
+
+  @Test
+  void samplesAreCountedOnceAcrossMinutesClockStepsAndRestores() throws IOException {
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      for (int second : List.of(58, 59, 60, 61, 58, 59, 70)) {
+        recorder.addSample(MATCH_ID + second, START_MS + 1000L * second, true, SAMPLE);
+      }
+      recorder.addSample(1L << 32, START_MS + 71_000, true, SAMPLE);
+
+      assertThat(store.listMatches()).containsOnlyKeys("abcdef01", "00000001");
+      assertThat(readRecords(store))
+          .extracting(record -> (record.startMs() - START_MS) / 1000 + ":" + record.towerBytes())
+          .containsExactly("58:2", "58:2", "59:2", "70:1");
+    }
+  }
+
+  @Test
+  void recordsOutlastAFailingDiskAndAProcessThatIsNotClosed() throws Exception {
+    Path obstacle = Files.createFile(directory.resolve("audience"));
+    try (AudienceStore store = new AudienceStore(obstacle);
+        AudienceStore restarted = new AudienceStore(obstacle)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      recorder.addSample(MATCH_ID, START_MS, true, SAMPLE);
+      assertThat(readRecords(store)).hasSize(1);
+      assertThat(readRecords(restarted)).isEmpty();
+
+      Files.delete(obstacle);
+      recorder.addSample(MATCH_ID, START_MS + 60_000, true, SAMPLE);
+      while (readRecords(restarted).size() < 2) {
+        Thread.sleep(5);
+      }
+      assertThat(readRecords(restarted)).isEqualTo(readRecords(store));
+    }
+  }
+
+  private static List<AudienceRecord> readRecords(AudienceStore store) throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    store.copyRecords("abcdef01", lines);
+    return AudienceRecord.MAPPER
+        .readerFor(AudienceRecord.class)
+        .<AudienceRecord>readValues(lines.toByteArray())
+        .readAll();
+  }
+}

@@ -1,0 +1,27 @@
+package org.gareplay.protocol.edge;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What an edge has counted for the match report since its previous sample. It names no phone, and
+ * all fans' cameras have the name {@link #FAN_CAMERAS}.
+ *
+ * @param viewing by camera name and block
+ * @param titles by camera name
+ * @param stalledCameras the venue's cameras whose next segment is overdue now
+ * @param towerBytes all bytes sent to phones
+ */
+public record AudienceSample(
+    Map<String, Map<Integer, Viewing>> viewing,
+    Map<String, String> titles,
+    List<String> stalledCameras,
+    long towerBytes) {
+  /** No stream can have this name. */
+  public static final String FAN_CAMERAS = "(fans)";
+
+  public static final AudienceSample NONE =
+      new AudienceSample(
+          Collections.emptyMap(), Collections.emptyMap(), Collections.emptyList(), 0);
+}

@@ -1,0 +1,105 @@
+package org.gareplay.protocol.edge.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.edge.AudienceSample;
+import org.gareplay.protocol.edge.Viewing;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordBody;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.tower.PlaybackReport;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AudienceCounterTest {
+  private static final long NOW_US = 1000 * SECOND_US;
+
+  private final AudienceCounter counter = new AudienceCounter();
+
+  @BeforeEach
+  void publishOneSegmentOfEachCamera() {
+    addRecord(
+        new Directory(
+            1,
+            1,
+            2000,
+            List.of(
+                new Directory.Entry(1, "main", false),
+                new Directory.Entry(2, "goal", false),
+                new Directory.Entry(3, "fan-10123456789", false).withTitle("A fan's name"))));
+    for (int streamId = 1; streamId <= 3; streamId++) {
+      addRecord(createManifest(streamId));
+    }
+  }
+
+  @Test
+  void shouldCountOutcomesUnderThePreviousStreamAndOnlyOnce() {
+    counter.addReport(NOW_US, 7, 4, createReport(1), new PlaybackReport(2, List.of(4, 3, 2, 1), 0));
+
+    AudienceSample sample = counter.takeSample(NOW_US, 500);
+    assertThat(sample.viewing()).containsOnlyKeys("main");
+    assertThat(sample.viewing().get("main"))
+        .containsEntry(4, new Viewing(8000, 6000, 4000, 2000, 0, 18_000 * 3500));
+    AudienceSample next = counter.takeSample(NOW_US, 600);
+    assertThat(next.viewing()).isEmpty();
+    assertThat(next.towerBytes()).isEqualTo(100);
+  }
+
+  @Test
+  void shouldLimitAPhoneToTheElapsedTimeAndItsBacklog() {
+    PlaybackReport inflated = new PlaybackReport(1, List.of(255, 255), Integer.MAX_VALUE);
+    for (int second = 0; second <= 10; second++) {
+      counter.addReport(NOW_US + second * SECOND_US, 7, 0, inflated, inflated);
+    }
+
+    Viewing viewing = counter.takeSample(NOW_US, 0).viewing().get("main").get(0);
+    assertThat(viewing.sumSubscribedMs()).isEqualTo(130_000);
+    assertThat(viewing.playedBytes()).isLessThan(100_000_000);
+  }
+
+  @Test
+  void shouldNameNoFansCamera() {
+    counter.addReport(NOW_US, 7, 0, createReport(3), createReport(3));
+
+    AudienceSample sample = counter.takeSample(NOW_US + 60 * SECOND_US, 0);
+    assertThat(sample.viewing()).containsOnlyKeys(AudienceSample.FAN_CAMERAS);
+    assertThat(sample.toString()).doesNotContain("10123456789", "A fan's name");
+  }
+
+  @Test
+  void shouldListTheVenuesCamerasWhoseSegmentIsOverdue() {
+    assertThat(counter.takeSample(NOW_US + 5 * SECOND_US, 0).stalledCameras()).isEmpty();
+    assertThat(counter.takeSample(NOW_US + 6 * SECOND_US, 0).stalledCameras())
+        .containsExactly("main", "goal");
+  }
+
+  private static PlaybackReport createReport(int streamId) {
+    return new PlaybackReport(streamId, List.of(1), 0);
+  }
+
+  private static Manifest createManifest(int streamId) {
+    Manifest model = new TestNetwork().origin.captureSegment().getManifest();
+    return new Manifest(
+        new SegmentId(streamId, 0),
+        -1,
+        true,
+        2000,
+        NOW_US / 1000,
+        NOW_US / 1000 + 1500,
+        false,
+        model.sha256(),
+        model.keySha256(),
+        model.encryption(),
+        model.generations());
+  }
+
+  private void addRecord(RecordBody body) {
+    counter.addRecord(SignedRecord.signRecord(body, NOW_US / 1000, 0, TestOrigin.getPrivateKey(0)));
+  }
+}
