@@ -49,6 +49,7 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.wire.Counters;
@@ -58,6 +59,9 @@ import org.jspecify.annotations.Nullable;
 /** The GaReplay phone: routes frames, tower messages and timers to the parts of the protocol. */
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
+
+  /** Other parts' timers run live playout at most this often, to revise its requests. */
+  private static final long PLAYOUT_INTERVAL_US = 50_000;
 
   /** The radio estimates need no more control frames than this many blocks send. */
   private static final int SAMPLED_BLOCK_COUNT = 12;
@@ -93,6 +97,11 @@ public final class Phone implements PhoneNode {
   private final TimeRelay timeRelay;
   private final DeliveryMeter deliveryMeter;
   private final DuplicateFilter answeredRequests = new DuplicateFilter();
+
+  /** The timer that live playout has requested, or the past after an input that concerns it. */
+  private long playoutDueUs = Times.NEVER_US;
+
+  private long playoutRunAtUs = Times.NEVER_US;
   private boolean ticketRejected;
   private int controlFrameCount;
 
@@ -265,7 +274,7 @@ public final class Phone implements PhoneNode {
   private void onGenerationCompleted(GenerationState generation) {
     relay.onGenerationCompleted(generation);
     replays.onProgress();
-    timer.scheduleTimer(timer.getNowUs());
+    schedulePlayout();
   }
 
   @Override
@@ -371,6 +380,8 @@ public final class Phone implements PhoneNode {
     } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
       feedback.onOffer(frame.senderId(), offer, snrDb);
       relay.onOfferOverheard(offer, snrDb);
+    } else if (body instanceof FrameBody.TimeProof) {
+      playoutDueUs = Times.NEVER_US;
     } else if (body instanceof FrameBody.ReplayRequest request) {
       budget.onRequestOverheard(frame.senderId());
       fetcher.onReplayRequest(request);
@@ -389,7 +400,7 @@ public final class Phone implements PhoneNode {
       replays.bindRequests();
       replays.onProgress();
       relay.advertiseRecord(record);
-      timer.scheduleTimer(timer.getNowUs());
+      schedulePlayout();
     }
   }
 
@@ -475,7 +486,7 @@ public final class Phone implements PhoneNode {
       edge.selectPreferredEdge();
     }
     edge.onTimer();
-    live.onTimer();
+    runPlayout(nowUs);
     replays.onTimer();
     timeRelay.sendDueRequest();
     if (edge.isConnected() && !ticketRejected && keys.pollStatusRequest()) {
@@ -496,6 +507,24 @@ public final class Phone implements PhoneNode {
     deliveryMeter.onTimer(live.getMissedCount(), fetcher.isFetching());
     cache.expireGenerations();
     duty.saveIfDue(nowUs, records.getDirectory().matchId());
+  }
+
+  /** Most timers are for feedback or a head's turn, and playout would cost as much as they do. */
+  private void runPlayout(long nowUs) {
+    if (timer.pollDeadline(Math.min(playoutDueUs, playoutRunAtUs + PLAYOUT_INTERVAL_US))) {
+      long otherTimerUs = timer.getNextTimerUs();
+      timer.resetTimer(Times.FOREVER_US);
+      live.onTimer();
+      playoutDueUs = timer.getNextTimerUs();
+      playoutRunAtUs = nowUs;
+      timer.scheduleTimer(otherTimerUs);
+    }
+  }
+
+  /** Requests an immediate timer that includes live playout. */
+  private void schedulePlayout() {
+    playoutDueUs = Times.NEVER_US;
+    timer.scheduleTimer(timer.getNowUs());
   }
 
   /** Feeds each generation whose first feedback round is over to the adaptive estimates. */
@@ -553,7 +582,7 @@ public final class Phone implements PhoneNode {
   /** Sets the time, and requests an immediate timer that acts on the change. */
   private void beginCommand(long nowUs) {
     timer.setNowUs(nowUs);
-    timer.scheduleTimer(nowUs);
+    schedulePlayout();
   }
 
   @Override
