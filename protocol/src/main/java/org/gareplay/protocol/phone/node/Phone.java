@@ -63,6 +63,9 @@ public final class Phone implements PhoneNode {
   /** Other parts' timers run live playout at most this often, to revise its requests. */
   private static final long PLAYOUT_INTERVAL_US = 50_000;
 
+  /** Generations are assessed and expired at most this often; a bowl keeps a hundred active. */
+  private static final long REVIEW_INTERVAL_US = 100_000;
+
   /** The radio estimates need no more control frames than this many blocks send. */
   private static final int SAMPLED_BLOCK_COUNT = 12;
 
@@ -102,6 +105,7 @@ public final class Phone implements PhoneNode {
   private long playoutDueUs = Times.NEVER_US;
 
   private long playoutRunAtUs = Times.NEVER_US;
+  private long reviewDueUs = Times.NEVER_US;
   private boolean ticketRejected;
   private int controlFrameCount;
 
@@ -503,10 +507,13 @@ public final class Phone implements PhoneNode {
     feedback.onTimer();
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
-    assessGenerations();
     deliveryMeter.onTimer(live.getMissedCount(), fetcher.isFetching());
-    cache.expireGenerations();
     duty.saveIfDue(nowUs, records.getDirectory().matchId());
+    if (nowUs >= reviewDueUs) {
+      reviewDueUs = nowUs + REVIEW_INTERVAL_US;
+      assessGenerations();
+      cache.expireGenerations();
+    }
   }
 
   /** Most timers are for feedback or a head's turn, and playout would cost as much as they do. */
