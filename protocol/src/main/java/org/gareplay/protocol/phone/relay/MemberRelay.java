@@ -133,6 +133,12 @@ public final class MemberRelay {
     symbols =
         new SendQueue(
             engine, timer, clock, random, counters, locality, sender, cache, receiver, false);
+    cache.addReferenceSource(
+        action -> {
+          if (probe != null) {
+            action.accept(probe.generation);
+          }
+        });
   }
 
   /** Returns whether a request may soon name this member because of its offer. */
