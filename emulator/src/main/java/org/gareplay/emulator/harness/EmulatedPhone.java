@@ -6,7 +6,6 @@ import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
-import org.gareplay.protocol.phone.FrameCoalescing;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
@@ -102,11 +101,6 @@ public final class EmulatedPhone implements PhoneNode {
     }
     long localUs = readClock(nowUs);
     node.onRadioFrame(localUs, localUs - (nowUs - receivedAtUs), frame, rssiDbm);
-  }
-
-  @Override
-  public FrameCoalescing getFrameCoalescing() {
-    return node.getFrameCoalescing();
   }
 
   @Override

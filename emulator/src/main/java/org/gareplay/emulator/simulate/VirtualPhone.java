@@ -25,7 +25,6 @@ final class VirtualPhone implements PhoneHost {
   private final Channel channel;
   private final int index;
   private final ContentEngine engine;
-  private final FrameBatch batch = new FrameBatch();
   private final Counters earlierCounters = new Counters();
 
   /** The inputs that arrived during a pause. */
@@ -35,8 +34,6 @@ final class VirtualPhone implements PhoneHost {
   private @Nullable EmulatedPhone process;
   private boolean isPaused;
   private long nowUs;
-
-  /** When the process's timer or the batch is due. */
   private long timerUs = Long.MAX_VALUE;
 
   /** A call into the phone's process. */
@@ -76,15 +73,11 @@ final class VirtualPhone implements PhoneHost {
     process = null;
     isPaused = false;
     deferredInputs.clear();
-    batch.discardFrames();
     setTimer(Long.MAX_VALUE);
   }
 
   void setPaused(long timeUs, boolean paused) {
     isPaused = paused;
-    if (paused) {
-      batch.discardFrames();
-    }
     setTimer(paused ? Long.MAX_VALUE : timeUs);
     if (!paused) {
       deferredInputs.forEach(input -> handleInput(timeUs, input));
@@ -113,48 +106,27 @@ final class VirtualPhone implements PhoneHost {
     } else if (process != null) {
       runTimers(timeUs);
       nowUs = timeUs;
-      if (!batch.isEmpty()) {
-        batch.deliverFrames(timeUs, process);
-      }
       input.applyTo(process, timeUs);
-      finishCall(process, timeUs);
+      setTimer(Math.max(timeUs, process.getNextTimerUs()));
     }
   }
 
   void receiveFrame(long timeUs, EncodedFrame frame, float rssiDbm) {
     if (process != null && !isPaused) {
       runTimers(timeUs);
-      batch.addFrame(timeUs, frame, rssiDbm);
-      if (batch.getDueUs() <= timeUs) {
-        deliverBatch(process, timeUs);
-      } else if (batch.getDueUs() < timerUs) {
-        setTimer(batch.getDueUs());
-      }
+      nowUs = timeUs;
+      process.onRadioFrame(timeUs, timeUs, frame, rssiDbm);
+      setTimer(Math.max(timeUs, process.getNextTimerUs()));
     }
   }
 
-  /** Delivers the batches and fires the timers that are due at or before {@code timeUs}. */
+  /** Fires the timers that are due at or before {@code timeUs}. */
   void runTimers(long timeUs) {
     while (timerUs <= timeUs && process != null) {
-      if (batch.isEmpty()) {
-        nowUs = timerUs;
-        process.onTimer(nowUs);
-        finishCall(process, nowUs + WindowTask.MIN_TIMER_INTERVAL_US);
-      } else {
-        deliverBatch(process, timerUs);
-      }
+      nowUs = timerUs;
+      process.onTimer(nowUs);
+      setTimer(Math.max(nowUs + WindowTask.MIN_TIMER_INTERVAL_US, process.getNextTimerUs()));
     }
-  }
-
-  private void deliverBatch(EmulatedPhone running, long timeUs) {
-    nowUs = timeUs;
-    batch.deliverFrames(timeUs, running);
-    finishCall(running, timeUs);
-  }
-
-  private void finishCall(EmulatedPhone running, long minTimerUs) {
-    batch.setCoalescing(running.getFrameCoalescing());
-    setTimer(Math.max(minTimerUs, running.getNextTimerUs()));
   }
 
   @Override

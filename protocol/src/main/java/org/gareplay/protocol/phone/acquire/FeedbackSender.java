@@ -12,7 +12,6 @@ import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.phone.store.SegmentCache;
-import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
@@ -183,27 +182,14 @@ public final class FeedbackSender {
     GenerationState due = null;
     long nextUs = Times.FOREVER_US;
     long queuedAtUs = Times.NEVER_US;
-    SegmentState segment = null;
-    Demand demand = Demand.NONE;
     for (GenerationState generation : cache.getActiveGenerations()) {
       queuedAtUs = Math.max(queuedAtUs, generation.proactiveAtUs);
-      if (generation.complete) {
-        continue;
-      }
-      if (generation.segment != segment) {
-        segment = generation.segment;
-        demand = demands.apply(segment.id);
-      }
-      if (!isWorthReporting(generation, demand)) {
-        generation.need.radioDueUs = Times.FOREVER_US;
-        continue;
-      }
       int deficit = generation.getDeficit();
       if (deficit > 0) {
         long dueUs =
             ladder.scheduleRadioRequest(
                 generation.need,
-                ladder.admitRequest(getReadyAtUs(generation, demand, queuedAtUs)),
+                ladder.admitRequest(getReadyAtUs(generation, queuedAtUs)),
                 deficit * Math.sqrt(deficit));
         due = due == null && dueUs <= timer.getNowUs() ? generation : due;
         nextUs = Math.min(nextUs, dueUs);
@@ -214,28 +200,18 @@ public final class FeedbackSender {
     return due;
   }
 
-  /** Most active generations are of other zones' renditions, so the cheap tests come first. */
-  private boolean isWorthReporting(GenerationState generation, Demand demand) {
-    long nowUs = timer.getNowUs();
-    if (demand == Demand.NONE
-        && (nowUs - generation.activatedAtUs > 4 * ladder.getMaxWaitUs()
-            || generation.getUrgency(nowUs) == Urgency.REPLAY)) {
-      return false;
-    }
-    return demand == Demand.ALL || generation.isRepairable();
-  }
-
   /**
    * Returns when the missing symbols can no longer be expected without a report.
    *
    * @param queuedAtUs when heads last sent a proactive frame of this or an earlier generation
    */
-  private long getReadyAtUs(GenerationState generation, Demand demand, long queuedAtUs) {
+  private long getReadyAtUs(GenerationState generation, long queuedAtUs) {
     long nowUs = timer.getNowUs();
     long gapUs = locality.getSymbolGapUs();
+    boolean repairable = generation.isRepairable();
     boolean covered = heads.isCovering();
     long silentAtUs = generation.progressAtUs + gapUs;
-    if (covered && !generation.isRepairable()) {
+    if (covered && !repairable) {
       // Most of it may be on its way through the tower, or queued at the heads.
       long arrivalUs = generation.activatedAtUs + ladder.getTowerJitterUs();
       long queueEndUs = Math.min(queuedAtUs, generation.activatedAtUs + 2 * ladder.getMaxWaitUs());
@@ -268,7 +244,13 @@ public final class FeedbackSender {
     if (silentAtUs > nowUs) {
       return silentAtUs;
     }
-
+    Demand demand = demands.apply(generation.segment.id);
+    if ((demand != Demand.ALL && !repairable)
+        || (demand == Demand.NONE
+            && (generation.getUrgency(nowUs) == Urgency.REPLAY
+                || nowUs - generation.activatedAtUs > 4 * ladder.getMaxWaitUs()))) {
+      return Times.FOREVER_US;
+    }
     long sinceUs = Math.max(generation.progressAtUs, generation.need.requestedAtUs);
     boolean finished =
         !covered

@@ -5,7 +5,6 @@ import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
-import org.gareplay.protocol.phone.FrameCoalescing;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -49,7 +48,6 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.wire.Counters;
@@ -59,12 +57,6 @@ import org.jspecify.annotations.Nullable;
 /** The GaReplay phone: routes frames, tower messages and timers to the parts of the protocol. */
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
-
-  /** Other parts' timers run live playout at most this often, to revise its requests. */
-  private static final long PLAYOUT_INTERVAL_US = 50_000;
-
-  /** Generations are assessed and expired at most this often; a bowl keeps a hundred active. */
-  private static final long REVIEW_INTERVAL_US = 100_000;
 
   /** The radio estimates need no more control frames than this many blocks send. */
   private static final int SAMPLED_BLOCK_COUNT = 12;
@@ -100,12 +92,6 @@ public final class Phone implements PhoneNode {
   private final TimeRelay timeRelay;
   private final DeliveryMeter deliveryMeter;
   private final DuplicateFilter answeredRequests = new DuplicateFilter();
-
-  /** The timer that live playout has requested, or the past after an input that concerns it. */
-  private long playoutDueUs = Times.NEVER_US;
-
-  private long playoutRunAtUs = Times.NEVER_US;
-  private long reviewDueUs = Times.NEVER_US;
   private boolean ticketRejected;
   private int controlFrameCount;
 
@@ -278,7 +264,7 @@ public final class Phone implements PhoneNode {
   private void onGenerationCompleted(GenerationState generation) {
     relay.onGenerationCompleted(generation);
     replays.onProgress();
-    schedulePlayout();
+    timer.scheduleTimer(timer.getNowUs());
   }
 
   @Override
@@ -295,9 +281,7 @@ public final class Phone implements PhoneNode {
 
   @Override
   public void onRadioFrame(long nowUs, long receivedAtUs, EncodedFrame encoded, float rssiDbm) {
-    // A frame of a batch counts from its reception, so that gaps and backoffs keep their lengths.
-    timer.setNowUs(
-        Math.max(timer.getNowUs(), Math.max(receivedAtUs, nowUs - FrameCoalescing.INTERVAL_US)));
+    timer.setNowUs(nowUs);
     Frame frame;
     try {
       frame = encoded.parseFrame();
@@ -307,7 +291,7 @@ public final class Phone implements PhoneNode {
     }
     float snrDb = rssiDbm - sender.getNoiseDbm();
     if (frame.fromHead()) {
-      locality.onHeadFrame(timer.getNowUs(), frame.block());
+      locality.onHeadFrame(nowUs, frame.block());
     }
     boolean sampled =
         !(frame.body() instanceof FrameBody.Data)
@@ -333,16 +317,6 @@ public final class Phone implements PhoneNode {
     } else {
       onControlFrame(frame, snrDb);
     }
-  }
-
-  @Override
-  public FrameCoalescing getFrameCoalescing() {
-    if (head.isProbeDue() || relay.isServing()) {
-      return FrameCoalescing.NONE;
-    }
-    return head.hasAssignment() || relay.hasOffered()
-        ? FrameCoalescing.CONTENT
-        : FrameCoalescing.CONTENT_AND_REQUESTS;
   }
 
   private void onDataFrame(Frame frame, FrameBody.Data data, float snrDb) {
@@ -384,8 +358,6 @@ public final class Phone implements PhoneNode {
     } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
       feedback.onOffer(frame.senderId(), offer, snrDb);
       relay.onOfferOverheard(offer, snrDb);
-    } else if (body instanceof FrameBody.TimeProof) {
-      playoutDueUs = Times.NEVER_US;
     } else if (body instanceof FrameBody.ReplayRequest request) {
       budget.onRequestOverheard(frame.senderId());
       fetcher.onReplayRequest(request);
@@ -404,7 +376,7 @@ public final class Phone implements PhoneNode {
       replays.bindRequests();
       replays.onProgress();
       relay.advertiseRecord(record);
-      schedulePlayout();
+      timer.scheduleTimer(timer.getNowUs());
     }
   }
 
@@ -490,7 +462,7 @@ public final class Phone implements PhoneNode {
       edge.selectPreferredEdge();
     }
     edge.onTimer();
-    runPlayout(nowUs);
+    live.onTimer();
     replays.onTimer();
     timeRelay.sendDueRequest();
     if (edge.isConnected() && !ticketRejected && keys.pollStatusRequest()) {
@@ -507,31 +479,10 @@ public final class Phone implements PhoneNode {
     feedback.onTimer();
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
+    assessGenerations();
     deliveryMeter.onTimer(live.getMissedCount(), fetcher.isFetching());
+    cache.expireGenerations();
     duty.saveIfDue(nowUs, records.getDirectory().matchId());
-    if (nowUs >= reviewDueUs) {
-      reviewDueUs = nowUs + REVIEW_INTERVAL_US;
-      assessGenerations();
-      cache.expireGenerations();
-    }
-  }
-
-  /** Most timers are for feedback or a head's turn, and playout would cost as much as they do. */
-  private void runPlayout(long nowUs) {
-    if (timer.pollDeadline(Math.min(playoutDueUs, playoutRunAtUs + PLAYOUT_INTERVAL_US))) {
-      long otherTimerUs = timer.getNextTimerUs();
-      timer.resetTimer(Times.FOREVER_US);
-      live.onTimer();
-      playoutDueUs = timer.getNextTimerUs();
-      playoutRunAtUs = nowUs;
-      timer.scheduleTimer(otherTimerUs);
-    }
-  }
-
-  /** Requests an immediate timer that includes live playout. */
-  private void schedulePlayout() {
-    playoutDueUs = Times.NEVER_US;
-    timer.scheduleTimer(timer.getNowUs());
   }
 
   /** Feeds each generation whose first feedback round is over to the adaptive estimates. */
@@ -589,7 +540,7 @@ public final class Phone implements PhoneNode {
   /** Sets the time, and requests an immediate timer that acts on the change. */
   private void beginCommand(long nowUs) {
     timer.setNowUs(nowUs);
-    schedulePlayout();
+    timer.scheduleTimer(nowUs);
   }
 
   @Override

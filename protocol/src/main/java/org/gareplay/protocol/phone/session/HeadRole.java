@@ -105,16 +105,6 @@ public final class HeadRole {
     return duty == Duty.STANDBY;
   }
 
-  /** Returns whether the phone is a head or a standby. */
-  public boolean hasAssignment() {
-    return assignment != null;
-  }
-
-  /** Returns whether the phone answers the next frame of a head with a probe. */
-  public boolean isProbeDue() {
-    return probeRequested && assignment != null;
-  }
-
   public boolean isActive() {
     return duty.isTransmitting();
   }
