@@ -182,9 +182,14 @@ public final class FeedbackSender {
     GenerationState due = null;
     long nextUs = Times.FOREVER_US;
     long queuedAtUs = Times.NEVER_US;
+    long gapUs = locality.getSymbolGapUs();
+    long maxWaitUs = ladder.getMaxWaitUs();
     for (GenerationState generation : cache.getActiveGenerations()) {
       queuedAtUs = Math.max(queuedAtUs, generation.proactiveAtUs);
-      int deficit = generation.getDeficit();
+      int deficit =
+          generation.complete || isAbandoned(generation, gapUs, maxWaitUs)
+              ? 0
+              : generation.getDeficit();
       if (deficit > 0) {
         long dueUs =
             ladder.scheduleRadioRequest(
@@ -198,6 +203,19 @@ public final class FeedbackSender {
     timer.scheduleTimer(nextUs);
     scanDueUs = Math.min(nextUs, timer.getNowUs() + locality.getSymbolGapUs());
     return due;
+  }
+
+  /**
+   * Returns whether {@code generation} is unneeded and past every wait of {@link #getReadyAtUs},
+   * and has no backoff to cancel. That holds for most generations of other zones' renditions, and
+   * saves reading their buffers and segments.
+   */
+  private boolean isAbandoned(GenerationState generation, long gapUs, long maxWaitUs) {
+    long nowUs = timer.getNowUs();
+    return nowUs - generation.activatedAtUs > Math.max(4 * maxWaitUs, 2 * maxWaitUs + gapUs)
+        && nowUs - generation.progressAtUs >= gapUs
+        && generation.need.radioDueUs == Times.FOREVER_US
+        && demands.apply(generation.segment.id) == Demand.NONE;
   }
 
   /**
