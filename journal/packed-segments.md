@@ -28,23 +28,26 @@ The same scenario. "Own" is what only one phone reaches in a heap dump at about 
 | Packing, `LongMap`, sorted arrays per stream, quotas linked through the segments; and one parse per transmission, which shares a manifest among its receivers | Packing about 1.25 kB per segment, and the shared parse about 0.7 kB, by the histograms | 377 MB of heap at 891 segments; 385 kB own at 921 |
 | Overheard replay requests updated in place | 15 kB to 6 kB | |
 | No keys in the index of written content | 40 kB to 24 kB | 350 kB own at 889 segments |
+| `ContentEngine.internRecord`: the emulator's phones keep one instance of each verified record | 24 kB own, nearly all of it the heads' parses, and about 8 kB shared per transmission | 320 kB own at 893 segments |
 
 About 210 MB of each heap does not depend on the phones: the video, the servers and their simulated disks.
 
 00bd1be4 and 5a45fab9 (packing, and no boxing in the playout's timer), side by side on two cores each of a busy machine, one run: 174 and 165 core-seconds,
 and 2.6 and 1.4 s in the collector's pauses. A gain of 5 % is within the noise of that machine. The memory, not the CPU time, is the result.
 
-`pollution.json`, `rejoin.json`, `old-replays.json` and `shadowed-members.json` also kept their histories.
+`pollution.json`, `rejoin.json`, `old-replays.json` and `shadowed-members.json` also kept their histories through the packing.
+
+A record is interned only after the phone has verified it. Interning at the parse would be simpler, but `RecordQueue` compares instances,
+so a head would then drop a second delivery of one record, and the history would change.
 
 ## What remains
 
 | Part | kB per phone |
 |---|---|
 | Packed generations; `SegmentState`; sorted arrays | 44; 43; 9 |
-| `MemoryContentStore`; `ContentIndex` | 39; 24 |
+| `MemoryContentStore`; `ContentIndex` | 39; 20 |
 | The generations of the last 4 to 6 s | 56 |
 | Symbol buffers and matrices | about 65 |
-| Records, nearly all of them the heads' own parses | 24 |
 
 In 28 blocks at 80 MHz, phones overhear more generations than they complete, and the unpacked ones take 87 kB. Neither the full bowl nor the stadium was measured here.
 

@@ -20,8 +20,8 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content engines of all nodes in one process. They share verified bytes and signature results.
- * Thread-safe; no result depends on the order of calls from different nodes.
+ * The content engines of all nodes in one process. They share verified bytes, verified records and
+ * signature results. Thread-safe; no result depends on the order of calls from different nodes.
  */
 public final class SharedContent {
   private static final int SIGNATURE_CACHE_SIZE = 8192;
@@ -34,6 +34,8 @@ public final class SharedContent {
   private final Cache<SegmentParts, byte[]> joinedSegments =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private final SymbolVerifier symbolVerifier = new SymbolVerifier();
+  private final Cache<ByteBuffer, SignedRecord> verifiedRecords =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private final Cache<List<Object>, Boolean> signatureResults =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(SIGNATURE_CACHE_SIZE).build();
 
@@ -110,6 +112,11 @@ public final class SharedContent {
     public byte @Nullable [] assembleKeyLayer(
         Manifest manifest, ContentKey key, List<byte[]> contents) {
       return productionEngine.assembleKeyLayer(manifest, key, contents);
+    }
+
+    @Override
+    public SignedRecord internRecord(SignedRecord record) {
+      return verifiedRecords.get(ByteBuffer.wrap(record.getBytes()), bytes -> record);
     }
 
     @Override

@@ -205,6 +205,18 @@ class SharedContentTest {
     assertThat(engine.isSignedBy(record, 0, SignedRecord.derivePublicKey(new byte[32]))).isFalse();
   }
 
+  @Test
+  void enginesShareOnlyRecordsWithEqualBytes() {
+    GenerationAnnouncement body = new GenerationAnnouncement(describeContent(new byte[1]));
+    SignedRecord record = SignedRecord.signRecord(body, 0, 0, createContent(32, 1));
+    SignedRecord copy = SignedRecord.parseRecord(record.getBytes().clone());
+    SignedRecord underOtherKey = SignedRecord.signRecord(body, 0, 0, createContent(32, 2));
+
+    assertThat(shared.getPayloadEngine().internRecord(record)).isSameAs(record);
+    assertThat(shared.getCoefficientEngine().internRecord(copy)).isSameAs(record);
+    assertThat(shared.getCoefficientEngine().internRecord(underOtherKey)).isSameAs(underOtherKey);
+  }
+
   private static byte[] createContent(int length, long seed) {
     byte[] content = new byte[length];
     new SplittableRandom(seed).nextBytes(content);

@@ -6,6 +6,7 @@ import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,14 @@ public interface ContentEngine extends KeyChain.SignatureVerifier {
   /** Returns a random identifier that seeds a dense coefficient vector in any generation. */
   static int drawCodedSymbolId(SplittableRandom random) {
     return random.nextInt(GenerationInfo.MAX_SYMBOL_COUNT, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns a record with the bytes of the verified {@code record}, for the node to keep. Nodes in
+   * one process may get the same instance.
+   */
+  default SignedRecord internRecord(SignedRecord record) {
+    return record;
   }
 
   GenerationBuffer createBuffer(GenerationInfo generation);

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies new, verified records, and follows changes of the match and of its signing keys. */
 public final class RecordStore {
   private final PhoneListener listener;
+  private final ContentEngine engine;
   private final LocalTimer timer;
   private final ProtocolClock clock;
   private final SegmentCache cache;
@@ -73,6 +74,7 @@ public final class RecordStore {
       SymbolReceiver receiver,
       ContentKeys contentKeys) {
     this.listener = listener;
+    this.engine = engine;
     this.timer = timer;
     this.clock = clock;
     this.cache = cache;
@@ -276,9 +278,11 @@ public final class RecordStore {
     }
   }
 
-  /** Applies {@code record} and returns true if it is new and the origin signed it. */
-  public boolean acceptRecord(SignedRecord record, boolean fromEdge) {
-    RecordBody body = record.getBody();
+  /**
+   * Applies {@code record} if it is new and the origin signed it. Returns the instance that the
+   * phone keeps, or else null.
+   */
+  public @Nullable SignedRecord acceptRecord(SignedRecord record, boolean fromEdge) {
     if (isForeign(record)) {
       selectMatch(record, fromEdge);
     }
@@ -286,13 +290,20 @@ public final class RecordStore {
       requests.requestRecord(RecordRequests.FIRST_DIRECTORY, RecordRequests.Route.RADIO_ONLY);
     }
     if (!(isForeign(record) || isNew(record, fromEdge))) {
-      return false;
+      return null;
     }
     boolean verified = verifier.verifyRecord(record, fromEdge);
     updateVersions();
     if (!verified) {
-      return false;
+      return null;
     }
+    SignedRecord interned = engine.internRecord(record);
+    applyRecord(interned, fromEdge);
+    return interned;
+  }
+
+  private void applyRecord(SignedRecord record, boolean fromEdge) {
+    RecordBody body = record.getBody();
     contentKeys.onRecord(record);
     if (body instanceof Directory && isChangingMatch()) {
       clearMatch();
@@ -328,7 +339,6 @@ public final class RecordStore {
     updateVersions();
     requests.cancelRequests(
         key -> finder.findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
-    return true;
   }
 
   private boolean isForeign(SignedRecord record) {

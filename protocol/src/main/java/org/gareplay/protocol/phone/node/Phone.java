@@ -365,9 +365,11 @@ public final class Phone implements PhoneNode {
     }
   }
 
-  private void onRecord(SignedRecord record, boolean fromEdge) {
+  /** Returns the instance that the phone keeps of a new record, and otherwise {@code received}. */
+  private SignedRecord onRecord(SignedRecord received, boolean fromEdge) {
     long previousMatchId = records.getDirectory().matchId();
-    if (records.acceptRecord(record, fromEdge)) {
+    SignedRecord record = records.acceptRecord(received, fromEdge);
+    if (record != null) {
       if (previousMatchId != 0 && previousMatchId != records.getDirectory().matchId()) {
         // The answer brings the new match's time.
         reporter.requestStatus();
@@ -378,6 +380,7 @@ public final class Phone implements PhoneNode {
       relay.advertiseRecord(record);
       timer.scheduleTimer(timer.getNowUs());
     }
+    return record == null ? received : record;
   }
 
   @Override
@@ -422,8 +425,7 @@ public final class Phone implements PhoneNode {
     } else if (message instanceof DownlinkMessage.Checksums checksums) {
       receiver.onChecksums(checksums);
     } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
-      onRecord(delivery.record(), true);
-      headRelay.onRecordDelivery(delivery);
+      headRelay.onRecordDelivery(onRecord(delivery.record(), true), delivery.broadcastCount());
     } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
       head.onAssignment(assignment);
       budget.setGranted(assignment.schedule().spare());

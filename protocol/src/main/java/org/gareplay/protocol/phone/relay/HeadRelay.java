@@ -215,9 +215,9 @@ public final class HeadRelay {
             generation.info.id(), timeUs, live, frameCount, Collections.emptyList()));
   }
 
-  public void onRecordDelivery(DownlinkMessage.RecordDelivery delivery) {
+  public void onRecordDelivery(SignedRecord record, int broadcastCount) {
     if (assignment != null) {
-      recordQueue.addBroadcasts(delivery.record(), delivery.broadcastCount());
+      recordQueue.addBroadcasts(record, broadcastCount);
     }
   }
 
