@@ -70,3 +70,12 @@ old generation, and one of the metaspace. A young collection copies about 290 MB
 So `simulate` starts with 8 % of the memory, and its young generation may grow to a fifth of the heap: 6 GB on a large machine, and 3.8 GB with 24 GB.
 The old generation's limit falls from 28 to 24 GB, and from 17 to 15 GB. Starting with 20 % raised the resident memory of `cluster.json` from 0.9 to 4.2 GB, and was dropped.
 Compressed references end at 30 GiB; `GAREPLAY_JAVA_OPTS=-Xmx48g` gives a larger heap without them.
+
+The harness was not made more compact. After 3.1 s of a shortened `goal-bowl.json`, the live heap was 8.0 GB, and the classes of the harness, tower, history, checker, report
+and driver had 58 MB of it, without the collections that they own. Arrays of `long` had 3.3 GB.
+
+## What remains
+
+- Arrivals, effects and medium access each take about 0.1 s per simulated second. Arrivals do not depend on medium access, so a worker could deliver them meanwhile.
+- The tower's worker needs 0.8 s per simulated second. A third of it is the reallocation of rates after each message, which one instant's messages could share.
+- A clip request or an event between two windows' boundaries splits the window, and adds a barrier. Rounding those times would change histories.
