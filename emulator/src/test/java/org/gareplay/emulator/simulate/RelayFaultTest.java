@@ -224,7 +224,6 @@ class RelayFaultTest extends SimulationFixture {
 
   @Test
   @Tag("long-simulation")
-  @ExpectedToFail("A head that arrives from the other edge takes the lease, and adds no sender")
   void headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond() throws IOException {
     String renditions = "'segment_ms':2000,'renditions_mbps':";
     runSampledScenario(
