@@ -34,8 +34,10 @@ class MatchCommandTest {
         .hasLineCount(2)
         .contains("disk.until-", "spool.until-");
     assertThat(data).isSymbolicLink().isEmptyDirectory();
-    assertThat(runPlainCommand("match", "restore", keys, "--data=" + data, backup).output())
-        .isEqualTo(summary);
+    TestDeployment.Result restore =
+        runPlainCommand("match", "restore", keys, "--data=" + data, backup);
+    assertThat(restore.output()).isEqualTo(summary);
+    assertThat(restore.error()).contains("'ticket revoke'", "'operator remove'");
 
     try (OriginServer server = deployment.startOrigin(data)) {
       assertThat(server.getReplica().getStatus().segmentCount()).isEqualTo(2);
