@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * into a production buffer, which then handles every call.
  */
 final class CoefficientBuffer extends CoefficientSource implements GenerationBuffer {
-  private static final int FILTER_WORDS = 32;
+  private static final int FILTER_WORDS = 16;
+
+  /** Phones overhear a few symbols of many generations that they never complete. */
+  private static final int INITIAL_CAPACITY = 8;
 
   private final GenerationInfo generation;
   private final ContentRegistry registry;
@@ -56,7 +59,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     this.verifier = verifier;
     this.exactRank = exactRank;
     pendingCount = format.symbolCount();
-    words = new long[FILTER_WORDS + pendingCount];
+    words = new long[FILTER_WORDS + Math.min(pendingCount, INITIAL_CAPACITY)];
   }
 
   @Override
@@ -221,7 +224,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
       }
     }
     if (FILTER_WORDS + heldCount == words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
+      words = Arrays.copyOf(words, FILTER_WORDS + 2 * heldCount);
     }
     words[FILTER_WORDS + heldCount++] = entry;
     pendingCount--;

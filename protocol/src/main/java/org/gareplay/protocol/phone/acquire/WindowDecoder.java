@@ -1,7 +1,6 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,22 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowDecoder {
   private static final Comparator<Window> LATEST_START_FIRST =
-      Comparator.<Window, SegmentId>comparing(window -> window.infos.get(0).segment())
-          .thenComparingInt(window -> window.infos.get(0).index())
+      Comparator.<Window, SegmentId>comparing(window -> window.generations.get(0).info.segment())
+          .thenComparingInt(window -> window.generations.get(0).info.index())
           .reversed();
 
   /** Without new symbols, windows are checked for missed deadlines this often. */
   private static final long EXPIRY_INTERVAL_US = 1000L * StreamFormat.MIN_SEGMENT_MS;
 
-  private static final int SEED_FILTER_WORDS = 16;
-
-  private static final class Window {
+  /** Extends its symbol list, so that a frame follows one reference less. */
+  private static final class Window extends WindowSymbolList {
     final List<GenerationState> generations;
-    final List<GenerationInfo> infos;
-    final List<WindowSymbol> symbols = new ArrayList<>();
-
-    // Frames and matchings read only the following fields, so that they follow few references.
-    int symbolCount;
+    final GenerationState newest;
 
     /** The row of each generation in the {@link DeficitTable}, while the window is held. */
     int[] rows = {};
@@ -53,49 +47,21 @@ final class WindowDecoder {
     /** Bit i is set if the current matching has given symbols of this window to generation i. */
     int matchedMask;
 
-    final GenerationState newest;
-    final int span;
-    final short checksum;
-    final int payloadBytes;
-
-    /** The low bits of the seed of each held symbol. */
-    final long[] seedFilter = new long[SEED_FILTER_WORDS];
-
     Window(List<GenerationState> generations) {
+      super(listInfos(generations));
       this.generations = generations;
-      infos = new ArrayList<>(generations.size());
-      generations.forEach(generation -> infos.add(generation.info));
-      span = generations.size();
       newest = generations.get(span - 1);
-      checksum = WindowSymbol.computeChecksum(infos);
-      payloadBytes = WindowSymbol.computePayloadBytes(infos);
     }
 
-    /** Holds {@code symbol} and returns true, unless it is a duplicate or the window is full. */
-    boolean addSymbol(WindowSymbol symbol) {
-      int filterIndex = (symbol.seed() >> 6) & (SEED_FILTER_WORDS - 1);
-      long filterBit = 1L << (symbol.seed() & 63);
-      if (symbolCount == SymbolFormat.MAX_SYMBOL_COUNT
-          || ((seedFilter[filterIndex] & filterBit) != 0 && containsSymbol(symbol))) {
-        return false;
-      }
-      seedFilter[filterIndex] |= filterBit;
-      symbolCount++;
-      return symbols.add(symbol);
+    static List<GenerationInfo> listInfos(List<GenerationState> generations) {
+      List<GenerationInfo> infos = new ArrayList<>(generations.size());
+      generations.forEach(generation -> infos.add(generation.info));
+      return infos;
     }
 
     boolean hasMatched(GenerationState generation) {
       int index = matchedMask == 0 ? -1 : generations.indexOf(generation);
       return index >= 0 && (matchedMask & (1 << index)) != 0;
-    }
-
-    private boolean containsSymbol(WindowSymbol symbol) {
-      for (WindowSymbol held : symbols) {
-        if (held.seed() == symbol.seed() && Arrays.equals(held.bytes(), symbol.bytes())) {
-          return true;
-        }
-      }
-      return false;
     }
   }
 
@@ -251,7 +217,7 @@ final class WindowDecoder {
   /** Returns whether each generation of {@code window} now has enough symbols. */
   private boolean matchWindow(Window window) {
     window.matchedMask = 0;
-    int freeCount = window.symbolCount;
+    int freeCount = window.getSymbolCount();
     for (int index = window.span - 1; index >= 0; index--) {
       int missingCount = table.countMissing(window.rows[index]);
       int count = Math.min(freeCount, missingCount);
@@ -313,7 +279,7 @@ final class WindowDecoder {
         if (!loadContents(window, contents)) {
           return true;
         }
-        equations.add(new WindowSystem.Window(window.infos, window.symbols));
+        equations.add(new WindowSystem.Window(Window.listInfos(window.generations), window.listSymbols()));
       }
     }
     WindowSystem.Solution solution =
