@@ -46,28 +46,21 @@ public abstract class CoefficientSource {
    * a small deficit, or if calls repeat, later ones process only the symbols added since.
    */
   public final int computeRank() {
-    NullSpace tracked = updateNullSpace();
-    if (tracked != null) {
-      return format.symbolCount() - tracked.getDimension();
+    Workspace workspace = Workspace.getCurrent();
+    if (nullSpace == null) {
+      int rank = workspace.elimination.computeRank(this);
+      int deficit = format.symbolCount() - rank;
+      if (deficit > 0 && (deficit <= MAX_TRACKED_DEFICIT || ++batchCount >= MAX_BATCH_COUNT)) {
+        nullSpace = workspace.elimination.extractNullSpace();
+        trackedCount = getHeldCount();
+      }
+      return rank;
     }
-    Elimination elimination = Workspace.getCurrent().elimination;
-    int rank = elimination.computeRank(this);
-    int deficit = format.symbolCount() - rank;
-    if (deficit > 0 && (deficit <= MAX_TRACKED_DEFICIT || ++batchCount >= MAX_BATCH_COUNT)) {
-      nullSpace = elimination.extractNullSpace();
-      trackedCount = getHeldCount();
+    for (; trackedCount < getHeldCount(); trackedCount++) {
+      workspace.vector.loadHeld(this, trackedCount);
+      nullSpace.addConstraint(workspace.vector.elements);
     }
-    return rank;
-  }
-
-  /** Returns the null space of all held symbols, or null if it is not tracked. */
-  final @Nullable NullSpace updateNullSpace() {
-    for (; nullSpace != null && trackedCount < getHeldCount(); trackedCount++) {
-      CoefficientVector vector = Workspace.getCurrent().vector;
-      vector.loadHeld(this, trackedCount);
-      nullSpace.addConstraint(vector.elements);
-    }
-    return nullSpace;
+    return format.symbolCount() - nullSpace.getDimension();
   }
 
   /** Must be called when a symbol is removed. */

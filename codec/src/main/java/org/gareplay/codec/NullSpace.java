@@ -31,15 +31,6 @@ final class NullSpace {
     return dimension;
   }
 
-  /** Writes the inner product of {@code coefficients} with each basis vector. */
-  void copyInnerProducts(byte[] coefficients, byte[] output, int offset) {
-    basis.storeCombination(
-        coordinates.length, coefficients, coordinates, Gf256.countWords(dimension));
-    for (int column = 0; column < dimension; column++) {
-      output[offset + column] = (byte) basis.getElement(coordinates.length, column);
-    }
-  }
-
   /** Restricts the space to the vectors that are also orthogonal to {@code coefficients}. */
   void addConstraint(byte[] coefficients) {
     int productRow = coordinates.length;

@@ -279,8 +279,7 @@ final class WindowDecoder {
         if (!loadContents(window, contents)) {
           return true;
         }
-        equations.add(
-            new WindowSystem.Window(Window.listInfos(window.generations), window.listSymbols()));
+        equations.add(new WindowSystem.Window(Window.listInfos(window.generations), window.listSymbols()));
       }
     }
     WindowSystem.Solution solution =
