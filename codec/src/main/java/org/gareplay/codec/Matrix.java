@@ -40,14 +40,6 @@ final class Matrix {
     return rowCount;
   }
 
-  int countNonZeroWords() {
-    int count = 0;
-    for (int index = 0; index < rowCount * wordsPerRow; index++) {
-      count += words[index] == 0 ? 0 : 1;
-    }
-    return count;
-  }
-
   /** Returns the index that {@code row} had before any row swap. */
   int getOriginalRow(int row) {
     return originalRows[row];

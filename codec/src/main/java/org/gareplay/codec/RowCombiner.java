@@ -45,7 +45,7 @@ final class RowCombiner {
       for (int nibble = 1; nibble < bit; nibble++) {
         addToBoth(buckets[bit + nibble], buckets[bit], buckets[nibble]);
       }
-      RowSums.storeDoubledSum(sum, sum, buckets[bit], wordCount);
+      RowMultiplier.doubleAndAddRow(sum, buckets[bit], wordCount);
     }
   }
 

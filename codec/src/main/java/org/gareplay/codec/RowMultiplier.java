@@ -18,29 +18,20 @@ final class RowMultiplier {
   /** The coefficient vector of the largest single generation. */
   private static final int MAX_SHORT_ROW_WORDS = 32;
 
-  /** Holds loaded sources, and after them the table's sums. */
-  private final RowPool pool = new RowPool();
-
-  private final BucketMultiplier buckets = new BucketMultiplier();
-
-  /** The sources of the current block. */
-  private final long[][] block = buckets.rows;
-
+  private final RowPool blockPool = new RowPool();
+  private final RowPool tablePool = new RowPool();
   private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE + 1) << MAX_GROUP_SIZE][];
-  private final int[] operands = new int[BLOCK_SIZE];
+  private final long[][] block = new long[BLOCK_SIZE][];
+  private final long[][] operands = new long[BLOCK_SIZE + 4][];
   private final long[] bitPlanes = new long[8];
+  private final long[] zeroRow = new long[RowPool.ROW_WORDS];
   private final long[] accumulator = new long[RowPool.ROW_WORDS];
-
-  RowMultiplier() {
-    table[0] = new long[RowPool.ROW_WORDS];
-  }
 
   /** Adds {@code coefficients[i][j] * sources[j]} to {@code targets[i]}, for each matrix row i. */
   void addProduct(
       Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
-    int maxBlockSize = selectBlockSize(coefficients, sourceCount, wordCount);
-    for (int first = 0; first < sourceCount; first += maxBlockSize) {
-      int blockSize = Math.min(maxBlockSize, sourceCount - first);
+    for (int first = 0; first < sourceCount; first += BLOCK_SIZE) {
+      int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
       System.arraycopy(sources, first, block, 0, blockSize);
       addBlockProduct(coefficients, first, blockSize, targets, wordCount);
     }
@@ -49,48 +40,15 @@ final class RowMultiplier {
   /** Loads one block of sources at a time, so that all blocks share the same cache lines. */
   void addProduct(
       Matrix coefficients, RowLoader sources, int sourceCount, long[][] targets, int wordCount) {
-    int maxBlockSize = selectBlockSize(coefficients, sourceCount, wordCount);
-    for (int first = 0;
-        first < sourceCount && coefficients.getRowCount() > 0;
-        first += maxBlockSize) {
-      int blockSize = Math.min(maxBlockSize, sourceCount - first);
-      System.arraycopy(pool.reserveRows(blockSize), 0, block, 0, blockSize);
+    long[][] rows = blockPool.reserveRows(Math.min(BLOCK_SIZE, sourceCount));
+    for (int first = 0; first < sourceCount && coefficients.getRowCount() > 0; first += BLOCK_SIZE) {
+      int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
       for (int index = 0; index < blockSize; index++) {
-        sources.loadRow(first + index, block[index]);
+        block[index] = rows[index];
+        sources.loadRow(first + index, rows[index]);
       }
       addBlockProduct(coefficients, first, blockSize, targets, wordCount);
     }
-  }
-
-  /** Returns a multiple of 8. Only {@link BucketMultiplier} takes more than {@link #BLOCK_SIZE}. */
-  private static int selectBlockSize(Matrix coefficients, int sourceCount, int wordCount) {
-    if (sourceCount <= BLOCK_SIZE || wordCount <= MAX_SHORT_ROW_WORDS) {
-      return BLOCK_SIZE;
-    }
-    int blockCount = (sourceCount - 1) / BucketMultiplier.MAX_SOURCE_COUNT + 1;
-    int blockSize = 8 * Gf256.countWords((sourceCount - 1) / blockCount + 1);
-    // The symbols of narrow windows are zero in most columns.
-    int targetCount = coefficients.countNonZeroWords() / Gf256.countWords(sourceCount);
-    int tablePassCount =
-        blockSize / BLOCK_SIZE * estimatePassCount(BLOCK_SIZE, targetCount)
-            + estimatePassCount(blockSize % BLOCK_SIZE, targetCount);
-    return targetCount * BucketMultiplier.estimatePassCount(blockSize) < tablePassCount
-        ? blockSize
-        : BLOCK_SIZE;
-  }
-
-  private static int selectGroupSize(int targetCount) {
-    return targetCount < 6 ? 3 : targetCount < 16 ? 4 : MAX_GROUP_SIZE;
-  }
-
-  /** Returns the passes over a row that a block with tables costs. */
-  private static int estimatePassCount(int blockSize, int targetCount) {
-    int groupSize = selectGroupSize(targetCount);
-    int groupCount = (blockSize + groupSize - 1) / groupSize;
-    return blockSize == 0
-        ? 0
-        : blockSize * ((1 << groupSize) - groupSize - 1) / groupSize
-            + targetCount * 8 * (1 + (groupCount + 2) / 4);
   }
 
   private void addBlockProduct(
@@ -103,23 +61,16 @@ final class RowMultiplier {
     for (int row = 0; row < coefficients.getRowCount(); row++) {
       targetCount += isZeroInBlock(coefficients, row, firstSource, blockSize) ? 0 : 1;
     }
-    boolean tabulated =
-        blockSize <= BLOCK_SIZE
-            && estimatePassCount(blockSize, targetCount)
-                < targetCount * BucketMultiplier.estimatePassCount(blockSize);
-    int groupSize = selectGroupSize(targetCount);
-    if (tabulated) {
-      buildTable(blockSize, groupSize, wordCount);
-    }
+    int groupSize =
+        targetCount < 2
+            ? 1
+            : targetCount < 4 ? 2 : targetCount < 7 ? 3 : targetCount < 16 ? 4 : MAX_GROUP_SIZE;
+    buildTable(blockSize, groupSize, wordCount);
     for (int row = 0; row < coefficients.getRowCount(); row++) {
-      if (isZeroInBlock(coefficients, row, firstSource, blockSize)) {
-        continue;
-      }
-      if (tabulated) {
+      if (!isZeroInBlock(coefficients, row, firstSource, blockSize)) {
         loadBitPlanes(coefficients, row, firstSource, blockSize);
-        accumulateBitPlanes(groupSize, targets[row], wordCount);
-      } else {
-        buckets.addProduct(coefficients, row, firstSource, blockSize, targets[row], wordCount);
+        accumulateBitPlanes(groupSize, wordCount);
+        storeSum(targets[row], targets[row], accumulator, wordCount);
       }
     }
   }
@@ -177,9 +128,8 @@ final class RowMultiplier {
 
   private void buildTable(int blockSize, int groupSize, int wordCount) {
     int groupCount = (blockSize + groupSize - 1) / groupSize;
-    long[][] freeRows =
-        pool.reserveRows(blockSize + groupCount * ((1 << groupSize) - groupSize - 1));
-    int usedCount = blockSize;
+    long[][] freeRows = tablePool.reserveRows(groupCount * ((1 << groupSize) - groupSize - 1));
+    int usedCount = 0;
     for (int index = 0; index < blockSize; index++) {
       int base = (index / groupSize) << groupSize;
       int bit = 1 << (index % groupSize);
@@ -187,7 +137,7 @@ final class RowMultiplier {
       table[base + bit] = source;
       for (int subset = 1; subset < bit; subset++) {
         long[] sum = freeRows[usedCount++];
-        RowSums.storeSum(sum, table[base + subset], source, wordCount);
+        storeSum(sum, table[base + subset], source, wordCount);
         table[base + bit + subset] = sum;
       }
     }
@@ -206,29 +156,48 @@ final class RowMultiplier {
     }
   }
 
-  private void accumulateBitPlanes(int groupSize, long[] target, int wordCount) {
-    RowSums.storeRows(accumulator, table, operands, 0, listOperands(7, groupSize), wordCount);
-    for (int bit = 6; bit >= 0; bit--) {
-      int operandCount = listOperands(bit, groupSize);
-      RowSums.storeDoubledSum(accumulator, accumulator, table[operands[0]], wordCount);
-      RowSums.addRows(accumulator, table, operands, 1, operandCount, wordCount);
+  private void accumulateBitPlanes(int groupSize, int wordCount) {
+    Arrays.fill(accumulator, 0, wordCount, 0);
+    int subsetCount = 1 << groupSize;
+    for (int bit = 7; bit >= 0; bit--) {
+      int operandCount = 0;
+      int base = 0;
+      for (long plane = bitPlanes[bit]; plane != 0; plane >>>= groupSize) {
+        int subset = (int) plane & (subsetCount - 1);
+        if (subset != 0) {
+          operands[operandCount++] = table[base + subset];
+        }
+        base += subsetCount;
+      }
+      while (operandCount % 4 != 1) {
+        operands[operandCount++] = zeroRow;
+      }
+      doubleAndAddRow(accumulator, operands[0], wordCount);
+      for (int index = 1; index < operandCount; index += 4) {
+        addFourRows(accumulator, operands, index, wordCount);
+      }
     }
-    RowSums.storeSum(target, target, accumulator, wordCount);
   }
 
-  /** Lists the table's rows that sum to one bit plane, and returns their number. */
-  private int listOperands(int bit, int groupSize) {
-    int subsetCount = 1 << groupSize;
-    int operandCount = 0;
-    int base = 0;
-    operands[0] = 0;
-    for (long plane = bitPlanes[bit]; plane != 0; plane >>>= groupSize) {
-      int subset = (int) plane & (subsetCount - 1);
-      if (subset != 0) {
-        operands[operandCount++] = base + subset;
-      }
-      base += subsetCount;
+  private static void storeSum(long[] sum, long[] left, long[] right, int wordCount) {
+    for (int index = 0; index < wordCount; index++) {
+      sum[index] = left[index] ^ right[index];
     }
-    return operandCount;
+  }
+
+  private static void addFourRows(long[] sum, long[][] rows, int firstRow, int wordCount) {
+    long[] first = rows[firstRow];
+    long[] second = rows[firstRow + 1];
+    long[] third = rows[firstRow + 2];
+    long[] fourth = rows[firstRow + 3];
+    for (int index = 0; index < wordCount; index++) {
+      sum[index] ^= first[index] ^ second[index] ^ third[index] ^ fourth[index];
+    }
+  }
+
+  static void doubleAndAddRow(long[] sum, long[] row, int wordCount) {
+    for (int index = 0; index < wordCount; index++) {
+      sum[index] = Gf256.doubleWord(sum[index]) ^ row[index];
+    }
   }
 }
