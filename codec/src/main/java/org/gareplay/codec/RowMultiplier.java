@@ -41,7 +41,9 @@ final class RowMultiplier {
   void addProduct(
       Matrix coefficients, RowLoader sources, int sourceCount, long[][] targets, int wordCount) {
     long[][] rows = blockPool.reserveRows(Math.min(BLOCK_SIZE, sourceCount));
-    for (int first = 0; first < sourceCount && coefficients.getRowCount() > 0; first += BLOCK_SIZE) {
+    for (int first = 0;
+        first < sourceCount && coefficients.getRowCount() > 0;
+        first += BLOCK_SIZE) {
       int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
       for (int index = 0; index < blockSize; index++) {
         block[index] = rows[index];

@@ -279,7 +279,8 @@ final class WindowDecoder {
         if (!loadContents(window, contents)) {
           return true;
         }
-        equations.add(new WindowSystem.Window(Window.listInfos(window.generations), window.listSymbols()));
+        equations.add(
+            new WindowSystem.Window(Window.listInfos(window.generations), window.listSymbols()));
       }
     }
     WindowSystem.Solution solution =
