@@ -8,7 +8,7 @@ Three real origins ran in network namespaces. Frames showed their number and car
 
 | Test | Result |
 |---|---|
-| Uploads, feeds, moments, accounts and revocations at once, during kills, cuts, and empty and old disks | Two seeds with 10 faults: no violation in 7 uploads, 9 feeds, 53 moments, 93 accounts, 114 tickets and 1,915 segments |
+| Uploads, feeds, moments, accounts and revocations at once, during kills, pauses, cuts, and empty and old disks | Three seeds with 15 faults: no violation in 10 uploads, 12 feeds, 77 moments, 130 accounts, 154 tickets and 2,690 segments |
 | 60 recordings: spliced, truncated, overwritten and unusual | 10 lost video or sound without an error |
 | Six live senders, with probes, silence and changes of tracks; a publisher paused for 8 s | Every frame. `status` reported the pause as 8.1 s of dropped video. |
 | A crash of da272c7e with an open feed, pending uploads, spools and tickets, and then an upgrade | Everything opened. Its example app plays with the old and the new library. |
@@ -39,4 +39,4 @@ The bounds on the time to publication stay wider by the [deadline's sync](one-de
 
 ## Not tried
 
-The pages in a browser, phones during the faults, full or slow disks, power losses, RTSP, and ffmpeg other than 5.1. The random faults drew no pause of an origin.
+The pages in a browser, phones during the faults, full or slow disks, power losses, RTSP, and ffmpeg other than 5.1.
