@@ -1,10 +1,10 @@
 package org.gareplay.server.transport;
 
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,11 +14,11 @@ import java.util.concurrent.TimeUnit;
 final class InputLagMonitor {
   private static final long PROBE_INTERVAL_US = 20_000;
 
-  private final EventLoop consumer;
+  private final Executor consumer;
   private final List<Probe> probes = new ArrayList<>();
 
   @SuppressWarnings("FutureReturnValueIgnored") // The probes end with their threads.
-  InputLagMonitor(EventLoop consumer, EventLoopGroup workers) {
+  InputLagMonitor(Executor consumer, EventLoopGroup workers) {
     this.consumer = consumer;
     for (EventExecutor worker : workers) {
       Probe probe = new Probe();

@@ -61,7 +61,7 @@ public final class PhoneServer implements AutoCloseable {
   public record Options(
       Address address, KeyDirectory keys, Limits limits, ToIntFunction<byte[]> authenticator) {}
 
-  private final EventLoop loop;
+  private final InputQueue inputs;
   private final Options options;
   private final MessageHandler handler;
   private final MeterRegistry registry;
@@ -81,7 +81,7 @@ public final class PhoneServer implements AutoCloseable {
   public PhoneServer(
       EventLoop loop, Options options, MeterRegistry registry, MessageHandler handler)
       throws IOException {
-    this.loop = loop;
+    inputs = new InputQueue(loop);
     this.options = options;
     this.registry = registry;
     this.handler = handler;
@@ -96,7 +96,7 @@ public final class PhoneServer implements AutoCloseable {
     workers =
         EventLoops.createGroup(
             "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
-    lagMonitor = new InputLagMonitor(loop, workers);
+    lagMonitor = new InputLagMonitor(inputs, workers);
     batcher = new MessageBatcher(loop);
     try {
       listener =
@@ -140,7 +140,7 @@ public final class PhoneServer implements AutoCloseable {
   private void acceptChannel(Channel channel) {
     Limits limits = options.limits();
     Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
-    loop.execute(() -> connectionsById.put(connection.getId(), connection));
+    inputs.execute(() -> connectionsById.put(connection.getId(), connection));
     channel
         .config()
         .setWriteBufferWaterMark(
@@ -197,7 +197,7 @@ public final class PhoneServer implements AutoCloseable {
         enrolConnection(message);
       }
       pendingMessageCount.incrementAndGet();
-      loop.execute(
+      inputs.execute(
           () -> {
             pendingMessageCount.decrementAndGet();
             handler.onMessage(connection, message);
@@ -252,7 +252,7 @@ public final class PhoneServer implements AutoCloseable {
     public void channelInactive(ChannelHandlerContext context) {
       connectionsByPhone.remove(phoneId, connection);
       unenrolled.remove(connection);
-      loop.execute(
+      inputs.execute(
           () -> {
             connectionsById.remove(connection.getId());
             handler.onClosed(connection);
