@@ -14,18 +14,11 @@ import org.gareplay.protocol.wire.Counters;
 /**
  * Chooses the edge that a phone talks to: its block's preferred edge whenever that answers and is
  * fresh. It compares edges over the same link, and leaves one only for another that answered a
- * later request, so neither a slow tower nor the phone's own link can split a cluster. After an
- * outage of the preferred edge, its blocks return one at a time. See journal/crowd-load.md.
+ * later request, so neither a slow tower nor the phone's own link can split a cluster.
  */
 public final class EdgeSelector {
   /** Probes this far apart, and as much silence, fit twice into the failover limit. */
   private static final long PROBE_INTERVAL_US = FailoverBudget.LIMIT_US / 5;
-
-  /** An edge that has just started takes about this long for the TLS handshakes of one block. */
-  private static final long RETURN_INTERVAL_US = 300_000;
-
-  /** A redirected phone may still have to connect, together with the rest of its block. */
-  private static final long CONNECT_TIMEOUT_US = 3_000_000;
 
   private static final int NONE = Integer.MAX_VALUE;
 
@@ -57,17 +50,6 @@ public final class EdgeSelector {
   private int alternativeRank = NONE;
 
   private long moveDueUs = Times.FOREVER_US;
-  private long movedAtUs = Times.NEVER_US;
-  private long otherHeardAtUs = Times.NEVER_US;
-
-  /** The round trip of the selected edge's newest answer. */
-  private long answerDelayUs;
-
-  /** Until then, the silence of an edge that has not answered yet is no reason to leave it. */
-  private long connectingUntilUs = Times.NEVER_US;
-
-  /** From then on, a prompt answer of the preferred edge makes the phone return. */
-  private long returnDueUs = Times.FOREVER_US;
 
   /** Creates a selector that runs {@code selectionListener} when the phone must enrol again. */
   public EdgeSelector(
@@ -176,7 +158,6 @@ public final class EdgeSelector {
       roundTrip.addSample(timer.getNowUs() - reply.requestSentAtUs());
       if (selected) {
         answeredUpToUs = Math.max(answeredUpToUs, reply.requestSentAtUs());
-        answerDelayUs = timer.getNowUs() - reply.requestSentAtUs();
         stale = reply.feed() == FeedState.STALE;
         searchIntervalUs = stale ? searchIntervalUs : PROBE_INTERVAL_US;
       } else {
@@ -185,7 +166,6 @@ public final class EdgeSelector {
     }
     if (selected) {
       heardAtUs = timer.getNowUs();
-      connectingUntilUs = Times.NEVER_US;
       unansweredSinceUs = Times.FOREVER_US;
       alternativeRank = NONE;
       moveDueUs = Times.FOREVER_US;
@@ -198,14 +178,13 @@ public final class EdgeSelector {
 
   private void onOtherReply(int senderId, DownlinkMessage.TimeReply reply) {
     boolean fresh = reply.feed() == FeedState.FRESH;
-    otherHeardAtUs = timer.getNowUs();
     for (int choice = 0; choice < getEdgeCount(); choice++) {
       if (getEdgeId(choice) != senderId) {
         continue;
       }
-      if ((choice == 0 && pollReturn(reply)) || (fresh && stale)) {
+      if (fresh && (choice == 0 || stale)) {
         moveToEdge(senderId);
-      } else if (reply.requestSentAtUs() > Math.max(answeredUpToUs, connectingUntilUs)) {
+      } else if (reply.requestSentAtUs() > answeredUpToUs) {
         alternativeRank = Math.min(alternativeRank, choice + (fresh ? 0 : getEdgeCount()));
         // Two edges' answers can pass each other by up to the delay of one direction.
         long graceUs = Math.min(2 * PROBE_INTERVAL_US, roundTrip.getTimeoutUs() / 2);
@@ -216,36 +195,6 @@ public final class EdgeSelector {
                     + graceUs);
       }
     }
-  }
-
-  /** Notes an answer of the preferred edge, and returns whether the phone returns there now. */
-  private boolean pollReturn(DownlinkMessage.TimeReply reply) {
-    long nowUs = timer.getNowUs();
-    if (reply.feed() != FeedState.FRESH) {
-      returnDueUs = Times.FOREVER_US;
-      return false;
-    }
-    if (reply.requestSentAtUs() <= answeredUpToUs
-        && nowUs - reply.requestSentAtUs() > answerDelayUs + PROBE_INTERVAL_US) {
-      // The edge is busy. Heads probe once per interval, so this suspends their countdown.
-      returnDueUs = Math.min(Times.FOREVER_US, returnDueUs + PROBE_INTERVAL_US);
-      return false;
-    }
-    if (returnDueUs == Times.FOREVER_US) {
-      // A phone that has left by mistake splits its cluster, so it returns at once.
-      boolean outage = nowUs - movedAtUs > FailoverBudget.LIMIT_US;
-      returnDueUs = nowUs + (outage ? countEarlierBlocks() * RETURN_INTERVAL_US : 0);
-    }
-    return nowUs >= returnDueUs;
-  }
-
-  /** Counts the blocks with the same preferred edge that precede the phone's own. */
-  private int countEarlierBlocks() {
-    int count = 0;
-    for (int block = 0; block < locality.getBlock(); block++) {
-      count += locality.getVenue().getEdgeId(block, 0) == getEdgeId(0) ? 1 : 0;
-    }
-    return count;
   }
 
   /** Moves to the preferred edge of the phone's block, which has changed. */
@@ -259,9 +208,6 @@ public final class EdgeSelector {
   /** Follows the cluster's heads to another edge of the sector. */
   public void onRedirect(DownlinkMessage.Redirect redirect) {
     moveToEdge(getEdgeId(redirect.choice()));
-    if (timer.getNowUs() - otherHeardAtUs > FailoverBudget.LIMIT_US) {
-      connectingUntilUs = timer.getNowUs() + CONNECT_TIMEOUT_US;
-    }
   }
 
   private void moveToEdge(int nextId) {
@@ -274,12 +220,7 @@ public final class EdgeSelector {
   }
 
   private void selectEdge(int selectedId) {
-    if (selectedId != edgeId) {
-      stale = false;
-      movedAtUs = timer.getNowUs();
-      connectingUntilUs = Times.NEVER_US;
-      returnDueUs = Times.FOREVER_US;
-    }
+    stale &= selectedId == edgeId;
     edgeId = selectedId;
     searching = false;
     answeredUpToUs = timer.getNowUs();
