@@ -62,6 +62,16 @@ final class BlockRadio {
     return rank < directory.streams().size() ? directory.streams().get(rank).streamId() : 0;
   }
 
+  /** Returns the JSON of a fan's cut that ends with the newest segment of a stream. */
+  String formatCut(int rank) {
+    if (getStreamId(rank) == 0) {
+      return "{}";
+    }
+    Integer last = latestNumbersByStreamId.get(getStreamId(rank));
+    String name = directory.streams().get(rank).name();
+    return "{\"stream\":\"" + name + "\",\"last_seconds\":10,\"last\":" + last + "}";
+  }
+
   RecordVersions getVersions(int streamId, int keyEpoch) {
     return new RecordVersions(
         0,

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.gareplay.benchmarks.crowd.Deployment.Server;
 import org.gareplay.benchmarks.crowd.Event.Kind;
@@ -20,10 +21,11 @@ import org.gareplay.benchmarks.crowd.HistoryChecker.Period;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a crowd of {@link LightPhone}s and four cameras against real origin and edge processes, with
- * TLS. {@code benchmarks/run crowd} and {@code crowd-faults} start it.
+ * TLS. {@code benchmarks/run crowd}, {@code crowd-faults} and {@code fan-rush} start it.
  */
 public final class CrowdBenchmark {
   private static final int CAMERA_COUNT = 4;
@@ -31,6 +33,7 @@ public final class CrowdBenchmark {
   /** With two connections per phone, a worker needs fewer than 20,000 file descriptors. */
   private static final int MAX_BLOCKS_PER_WORKER = 80;
 
+  private static final List<String> PROCESS_GROUPS = List.of("origin", "edge", "phones");
   private static final int TIMEOUT_S = 120;
   private static final int WARM_UP_S = 30;
   private static final int MEASUREMENT_S = 20;
@@ -38,6 +41,8 @@ public final class CrowdBenchmark {
   private static final double MAX_ENROLMENT_S = 60;
   private static final double MAX_STRIPE_DELAY_MS = 20;
   private static final double MAX_GAP_MS = 1000;
+  private static final double MAX_CUT_DELAY_MS = 500;
+  private static final double MAX_PUBLICATION_LAG_MS = 100;
   private static final double MAX_SERVER_CORES = 24;
 
   /** The last generations of a run, and those that a fault interrupts, cannot be decoded. */
@@ -48,6 +53,7 @@ public final class CrowdBenchmark {
   private final int phoneCount;
   private final Queue<Event> history = new ConcurrentLinkedQueue<>();
   private final Set<Integer> enrolledPhoneIds = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger answeredCutCount = new AtomicInteger();
   private final List<Process> workers = new ArrayList<>();
   private final List<CompletableFuture<Void>> historyReaders = new ArrayList<>();
   private final List<Period> faultPeriods = new ArrayList<>();
@@ -60,11 +66,11 @@ public final class CrowdBenchmark {
   }
 
   /**
-   * Arguments: the servers' launcher, the phones in all and per sector, and the servers that fail:
-   * none, leader, edge or all.
+   * Arguments: the servers' launcher, the phones in all and per sector, and what follows the steady
+   * state: none, rush, or faults of the leader, an edge or all.
    */
   public static void main(String[] arguments) throws Exception {
-    if (!List.of("none", "leader", "edge", "all").contains(arguments[3])) {
+    if (!List.of("none", "rush", "leader", "edge", "all").contains(arguments[3])) {
       throw new IllegalArgumentException("expected leader, edge or all, got " + arguments[3]);
     }
     int blockCount = parseBlockCount(arguments[1]);
@@ -86,25 +92,31 @@ public final class CrowdBenchmark {
     return count / CrowdWorker.PHONES_PER_BLOCK;
   }
 
-  private void runBenchmark(String faultTargets) throws Exception {
+  private void runBenchmark(String scenario) throws Exception {
     int coreCount = Runtime.getRuntime().availableProcessors();
     System.out.printf(
         "%d phones, %d edges and %d cameras; servers and generators share %d cores%n",
         phoneCount, deployment.venue.edges().size(), CAMERA_COUNT, coreCount);
     startServers();
     Period steady;
+    Period rush = null;
     long endUs;
     Cameras cameras = new Cameras(deployment, CAMERA_COUNT, history::add);
     try (cameras) {
       requireCondition("the cameras", () -> cameras.getNamesByStreamId().size() == CAMERA_COUNT);
       startWorkers(coreCount);
+      double[] cpuTimesS = readCpuTimesS();
       waitUntil(() -> enrolledPhoneIds.size() == phoneCount);
+      printCpuUse("enrolment: CPU seconds", cpuTimesS, 1);
       measurePeriod("warm-up", WARM_UP_S);
-      steady = measureCores();
-      if (faultTargets.matches("leader|all")) {
+      steady = measureSteadyState();
+      if (scenario.equals("rush")) {
+        rush = measureRush();
+      }
+      if (scenario.matches("leader|all")) {
         injectFaults(() -> new Server("origin", awaitLeader()), "leader", 5, 10);
       }
-      if (faultTargets.matches("edge|all")) {
+      if (scenario.matches("edge|all")) {
         // A member notices a failed edge only with its next status, up to 10 s later.
         injectFaults(() -> new Server("edge", 0), "edge", 15, 25);
       }
@@ -113,7 +125,7 @@ public final class CrowdBenchmark {
     }
     stopWorkers();
     downloadSegments(cameras);
-    printFigures(new HistoryChecker(history, blockCount, phoneCount), steady, endUs);
+    printFigures(new HistoryChecker(history, blockCount, phoneCount), steady, rush, endUs);
   }
 
   private void startServers() throws Exception {
@@ -153,6 +165,8 @@ public final class CrowdBenchmark {
         history.add(event);
         if (event.kind() == Kind.ENROLLED) {
           enrolledPhoneIds.add(event.subjectId());
+        } else if (event.kind() == Kind.CUT_ANSWERED) {
+          answeredCutCount.incrementAndGet();
         }
       }
     } catch (EOFException e) {
@@ -185,18 +199,42 @@ public final class CrowdBenchmark {
     return new Period(name, startUs, ServerClock.getNowUs());
   }
 
-  private Period measureCores() throws Exception {
-    List<String> groups = List.of("origin", "edge", "phones");
-    double[] cpuTimesS = groups.stream().mapToDouble(deployment::getCpuTimeS).toArray();
+  private Period measureSteadyState() throws Exception {
+    double[] cpuTimesS = readCpuTimesS();
     Period period = measurePeriod("steady", MEASUREMENT_S);
-    double[] coreCounts = new double[groups.size()];
-    for (int index = 0; index < groups.size(); index++) {
-      double usedS = deployment.getCpuTimeS(groups.get(index)) - cpuTimesS[index];
-      coreCounts[index] = 1e6 * usedS / (period.endUs() - period.startUs());
-      report.printFigure("cores of the " + groups.get(index) + " processes", coreCounts[index]);
-    }
+    double durationS = (period.endUs() - period.startUs()) / 1e6;
+    double[] coreCounts = printCpuUse("cores", cpuTimesS, durationS);
     report.checkLimit("cores of all servers", coreCounts[0] + coreCounts[1], MAX_SERVER_CORES);
     return period;
+  }
+
+  private Period measureRush() throws Exception {
+    double[] cpuTimesS = readCpuTimesS();
+    long startUs = ServerClock.getNowUs();
+    for (Process worker : workers) {
+      worker.getOutputStream().write(0);
+      worker.getOutputStream().flush();
+    }
+    long endUs = startUs + CrowdWorker.RUSH_US + 1_000_000L * CutRequest.TIMEOUT_S;
+    waitUntil(() -> answeredCutCount.get() == phoneCount || ServerClock.getNowUs() > endUs);
+    Period period = new Period("rush", startUs, ServerClock.getNowUs());
+    printCpuUse("rush: cores", cpuTimesS, (period.endUs() - startUs) / 1e6);
+    return period;
+  }
+
+  private double[] readCpuTimesS() {
+    return PROCESS_GROUPS.stream().mapToDouble(deployment::getCpuTimeS).toArray();
+  }
+
+  /** Prints and returns each group's CPU time since {@code startTimesS}, over {@code divisor}. */
+  private double[] printCpuUse(String name, double[] startTimesS, double divisor) {
+    double[] values = readCpuTimesS();
+    for (int index = 0; index < values.length; index++) {
+      values[index] = (values[index] - startTimesS[index]) / divisor;
+      report.printFigure(
+          name + " of the " + PROCESS_GROUPS.get(index) + " processes", values[index]);
+    }
+    return values;
   }
 
   private void injectFaults(Callable<Server> target, String name, int faultS, int recoveryS)
@@ -244,18 +282,29 @@ public final class CrowdBenchmark {
     }
   }
 
-  private void printFigures(HistoryChecker checker, Period steady, long endUs) {
+  private void printFigures(
+      HistoryChecker checker, Period steady, @Nullable Period rush, long endUs) {
     report.checkLimit("enrolment of all phones, s", checker.getEnrolmentS(), MAX_ENROLMENT_S);
+    printActivity(checker, new Period("enrolment", 0, steady.startUs()));
     report.printFigure("heads per block", (double) checker.countHeads(steady.endUs()) / blockCount);
     report.printFigure("publication lag p99, ms", checker.getPublicationLagMs(steady, 0.99));
     report.printFigure("origin to first stripe p50, ms", checker.getStripeDelayMs(steady, 0.5));
     double delayMs = checker.getStripeDelayMs(steady, 0.99);
-    if (faultPeriods.isEmpty()) {
+    if (faultPeriods.isEmpty() && rush == null) {
       report.checkLimit("origin to first stripe p99, ms", delayMs, MAX_STRIPE_DELAY_MS);
     } else {
       report.printFigure("origin to first stripe p99, ms", delayMs);
     }
     printPeriod(checker, steady, 0);
+    if (rush != null) {
+      report.checkCount("cuts that were not saved", checker.countUnsavedCuts(), 0);
+      report.checkLimit("saved cuts p99, ms", checker.getCutDelayMs(0.99), MAX_CUT_DELAY_MS);
+      report.checkLimit(
+          "rush: publication lag p99, ms",
+          checker.getPublicationLagMs(rush, 0.99),
+          MAX_PUBLICATION_LAG_MS);
+      printPeriod(checker, rush, 0);
+    }
     faultPeriods.forEach(period -> printPeriod(checker, period, 1));
     report.checkCount("phones without an edge at the end", checker.countUnenrolledPhones(endUs), 0);
     long correctCount = checker.countSymbols(Kind.CORRECT_SYMBOLS);
@@ -275,6 +324,12 @@ public final class CrowdBenchmark {
         prefix + "longest stripe gap, ms", checker.getLongestGapMs(period), MAX_GAP_MS);
     report.checkCount(
         prefix + "most moves of a phone", checker.getMaxMoveCount(period), maxMoveCount);
+    printActivity(checker, period);
+  }
+
+  private void printActivity(HistoryChecker checker, Period period) {
+    String prefix = period.name() + ": ";
+    report.printFigure(prefix + "generator's lag p99, ms", checker.getGeneratorLagMs(period, 0.99));
     report.printCount(prefix + "moves", checker.countEvents(Kind.MOVED, period));
     report.printCount(prefix + "ended head terms", checker.countEvents(Kind.TERM_ENDED, period));
   }

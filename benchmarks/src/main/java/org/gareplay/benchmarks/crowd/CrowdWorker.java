@@ -4,11 +4,14 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -23,6 +26,7 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.EventLoops;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.ServerClock;
@@ -30,14 +34,19 @@ import org.gareplay.server.transport.VenueFile;
 
 /**
  * A process that runs the phones of some blocks until its standard input ends, and writes their
- * {@link Event}s to its standard output. It needs only {@code venue.json} and {@code keys} in its
- * working directory, so it can run on any host.
+ * {@link Event}s to its standard output. Each input byte makes all phones ask for a cut. It needs
+ * only {@code venue.json} and {@code keys} in its working directory, so it can run on any host.
  */
 public final class CrowdWorker {
   static final int PHONES_PER_BLOCK = 100;
 
   /** Each phone starts at a random time within this. */
   private static final long ARRIVAL_US = 10_000_000;
+
+  /** Each phone asks for its cut at a random time within this. */
+  static final long RUSH_US = 5_000_000;
+
+  private static final long LAG_SAMPLE_INTERVAL_US = 50_000;
 
   /** The cumulative percentage of the audience, by the rank of the stream. */
   private static final List<Integer> AUDIENCE_PERCENTILES = List.of(70, 85, 95, 100);
@@ -47,6 +56,8 @@ public final class CrowdWorker {
   final VenueMap venueMap;
   private final KeyDirectory keys = new KeyDirectory(Path.of("keys"));
   private final List<InetSocketAddress> edgeAddresses;
+  private final InetSocketAddress fanAddress;
+  private final List<Runnable> cutSchedulers = new ArrayList<>();
   private final SslContext tlsContext;
   private final SupplyVerifier verifier;
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
@@ -64,8 +75,14 @@ public final class CrowdWorker {
         venue.edges().stream()
             .map(edge -> new InetSocketAddress(edge.host(), edge.port()))
             .toList();
+    Address origin = venue.origins().get(0).getFanAddress();
+    fanAddress = new InetSocketAddress(origin.host(), origin.port());
+    // Validating a certificate costs the servers nothing, but would delay a thread's other phones.
     tlsContext =
-        SslContextBuilder.forClient().trustManager(keys.path().resolve("ca.crt").toFile()).build();
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build();
     verifier = new SupplyVerifier(HexFormat.of().parseHex(keys.readPublicKeyHex()), events::add);
   }
 
@@ -80,6 +97,7 @@ public final class CrowdWorker {
         block++) {
       worker.startBlock(new BlockRadio(worker, block, loops.next()));
     }
+    loops.forEach(worker::sampleLag);
     worker.writeHistory();
   }
 
@@ -95,7 +113,28 @@ public final class CrowdWorker {
       LightPhone phone = new LightPhone(this, radio, ticket, rank);
       radio.loop.schedule(
           () -> runOrAbort(phone::start), random.nextLong(ARRIVAL_US), TimeUnit.MICROSECONDS);
+      Runnable cut =
+          () ->
+              new CutRequest(this, tlsContext, fanAddress, ticket, radio.formatCut(rank))
+                  .sendRequest(radio.loop);
+      long cutDelayUs = random.nextLong(RUSH_US);
+      cutSchedulers.add(
+          () -> radio.loop.schedule(() -> runOrAbort(cut), cutDelayUs, TimeUnit.MICROSECONDS));
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the process.
+  private void sampleLag(EventExecutor loop) {
+    AtomicLong dueUs = new AtomicLong(ServerClock.getNowUs());
+    loop.scheduleWithFixedDelay(
+        () -> {
+          long nowUs = ServerClock.getNowUs();
+          long lagUs = nowUs - dueUs.getAndSet(nowUs + LAG_SAMPLE_INTERVAL_US);
+          recordEvent(Event.Kind.GENERATOR_LAG, 0, 0, lagUs);
+        },
+        0,
+        LAG_SAMPLE_INTERVAL_US,
+        TimeUnit.MICROSECONDS);
   }
 
   private void writeHistory() throws IOException, InterruptedException {
@@ -104,7 +143,9 @@ public final class CrowdWorker {
         new Thread(
             () -> {
               try {
-                System.in.readAllBytes();
+                while (System.in.read() >= 0) {
+                  cutSchedulers.forEach(Runnable::run);
+                }
                 inputEnded.complete(true);
               } catch (IOException e) {
                 abortProcess(e);

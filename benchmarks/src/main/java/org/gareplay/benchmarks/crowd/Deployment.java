@@ -73,7 +73,10 @@ final class Deployment implements AutoCloseable {
   private static List<VenueFile.Node> createNodes(String role, int count) {
     return IntStream.range(0, count)
         .map(id -> new Server(role, id).getPort())
-        .mapToObj(port -> new VenueFile.Node(HOST, port, port + 1000))
+        .mapToObj(
+            port ->
+                new VenueFile.Node(
+                    HOST, port, port + 1000, role.equals("origin") ? port + 2000 : 0))
         .toList();
   }
 

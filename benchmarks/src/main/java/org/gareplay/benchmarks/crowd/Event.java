@@ -37,6 +37,12 @@ record Event(long timeUs, Event.Kind kind, int subjectId, int number, long value
     FORGED_RECORD,
     /** A phone received a manifest for segment {@code number} of stream {@code subjectId}. */
     MANIFEST,
+    /** Phone {@code subjectId} asked for a cut. */
+    CUT_REQUESTED,
+    /** The cut of phone {@code subjectId} was answered with HTTP status {@code number}. */
+    CUT_ANSWERED,
+    /** A timer of the generator was {@code value} us late. */
+    GENERATOR_LAG,
     /** Camera {@code subjectId} captured one rendition of its chunk {@code number}. */
     CAPTURED,
     /** The origin acknowledged segment {@code number} of stream {@code subjectId}. */

@@ -126,6 +126,30 @@ final class HistoryChecker {
         quantile);
   }
 
+  /** Returns a quantile of the generator's own delay, which is part of every other delay. */
+  double getGeneratorLagMs(Period period, double quantile) {
+    return computeQuantileMs(
+        streamEvents(Kind.GENERATOR_LAG, period).mapToLong(Event::value), quantile);
+  }
+
+  /** Returns a quantile of the time from a request to its answer, over the saved cuts. */
+  double getCutDelayMs(double quantile) {
+    Map<Integer, Long> requestTimesUs =
+        streamEvents(Kind.CUT_REQUESTED).collect(Collectors.toMap(Event::subjectId, Event::timeUs));
+    return computeQuantileMs(
+        streamSavedCuts()
+            .mapToLong(cut -> cut.timeUs() - requestTimesUs.getOrDefault(cut.subjectId(), 0L)),
+        quantile);
+  }
+
+  long countUnsavedCuts() {
+    return phoneCount - streamSavedCuts().count();
+  }
+
+  private Stream<Event> streamSavedCuts() {
+    return streamEvents(Kind.CUT_ANSWERED).filter(answer -> answer.number() == 200);
+  }
+
   private static double computeQuantileMs(LongStream durationsUs, double quantile) {
     long[] sortedUs = durationsUs.sorted().toArray();
     return sortedUs.length == 0

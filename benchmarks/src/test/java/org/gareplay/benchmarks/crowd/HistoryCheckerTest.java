@@ -97,6 +97,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void findsSlowAndRefusedCuts() {
+    addEvent(1000, Kind.CUT_REQUESTED, 0, 0, 0);
+    addEvent(1000, Kind.CUT_REQUESTED, 1, 0, 0);
+    addEvent(1700, Kind.CUT_ANSWERED, 0, 200, 0);
+    addEvent(1001, Kind.CUT_ANSWERED, 1, 503, 0);
+    assertThat(createChecker().getCutDelayMs(0.5)).isEqualTo(700);
+    assertThat(createChecker().countUnsavedCuts()).isEqualTo(1);
+  }
+
+  @Test
   void findsLateStripe() {
     addEvent(2000, Kind.FIRST_STRIPE, 0, 0, 90_000);
     assertThat(createChecker().getStripeDelayMs(PERIOD, 0.99)).isEqualTo(90);
