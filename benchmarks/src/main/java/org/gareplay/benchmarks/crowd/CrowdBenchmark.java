@@ -37,6 +37,7 @@ public final class CrowdBenchmark {
   private static final int TIMEOUT_S = 120;
   private static final int WARM_UP_S = 30;
   private static final int MEASUREMENT_S = 20;
+  private static final int RUSH_RECOVERY_S = 10;
 
   private static final double MAX_ENROLMENT_S = 60;
   private static final double MAX_STRIPE_DELAY_MS = 20;
@@ -112,6 +113,7 @@ public final class CrowdBenchmark {
       steady = measureSteadyState();
       if (scenario.equals("rush")) {
         rush = measureRush();
+        measurePeriod("recovery", RUSH_RECOVERY_S);
       }
       if (scenario.matches("leader|all")) {
         injectFaults(() -> new Server("origin", awaitLeader()), "leader", 5, 10);
@@ -297,6 +299,9 @@ public final class CrowdBenchmark {
     }
     printPeriod(checker, steady, 0);
     if (rush != null) {
+      checker
+          .countAnswersByStatus()
+          .forEach((status, count) -> report.printCount("cuts with HTTP status " + status, count));
       report.checkCount("cuts that were not saved", checker.countUnsavedCuts(), 0);
       report.checkLimit("saved cuts p99, ms", checker.getCutDelayMs(0.99), MAX_CUT_DELAY_MS);
       report.checkLimit(

@@ -142,6 +142,11 @@ final class HistoryChecker {
         quantile);
   }
 
+  Map<Integer, Long> countAnswersByStatus() {
+    return streamEvents(Kind.CUT_ANSWERED)
+        .collect(Collectors.groupingBy(Event::number, Collectors.counting()));
+  }
+
   long countUnsavedCuts() {
     return phoneCount - streamSavedCuts().count();
   }
