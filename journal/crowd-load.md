@@ -75,7 +75,7 @@ Each cut is a new TLS connection to the first replica, as in the player. One run
 | 1,000 | 756; the others got 503, for a reason that was not traced | 1,504 | 897 | 0.60, 2.22 |
 | 2,000 | 1,352 | 6,810 | 2,107 | 0.60, 2.07 |
 
-That is about 8 ms of CPU time per cut, so 40,000 in 5 s would need 64 cores on this route. Over the edge session, a cut would be one more message
+The first row is at least 8 ms of CPU time per cut, so 40,000 in 5 s would need 64 cores on this route. Over the edge session, a cut would be one more message
 and its answer: about 21 us, or 0.2 cores.
 
 ## Flapping

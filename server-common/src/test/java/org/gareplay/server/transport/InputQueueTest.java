@@ -6,7 +6,6 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,16 +29,20 @@ class InputQueueTest {
 
   @Test
   void runsTimerBeforeBacklogAndKeepsOrder() throws Exception {
-    Future<Integer> countAtTimer =
-        loop.submit(
-                () -> {
-                  for (int index = 0; index < TASK_COUNT; index++) {
-                    Integer completedIndex = index;
-                    inputs.execute(() -> completedIndexes.add(completedIndex));
-                  }
-                  return loop.schedule(completedIndexes::size, 0, TimeUnit.NANOSECONDS);
-                })
-            .get();
+    CompletableFuture<Integer> countAtTimer = new CompletableFuture<>();
+    loop.submit(
+            () -> {
+              for (int index = 0; index < TASK_COUNT; index++) {
+                Integer completedIndex = index;
+                inputs.execute(() -> completedIndexes.add(completedIndex));
+              }
+              var unused =
+                  loop.schedule(
+                      () -> countAtTimer.complete(completedIndexes.size()),
+                      0,
+                      TimeUnit.NANOSECONDS);
+            })
+        .get();
     awaitTasks();
 
     assertThat(countAtTimer.get()).isLessThan(TASK_COUNT / 10);
