@@ -38,7 +38,7 @@ class DashboardOperatorTest extends DashboardFixture {
     page.click("#sign-in button");
     assertThat(page.locator("#operator")).hasText("anna · viewer");
     assertThat(page.locator("#streams b")).hasText("main");
-    assertThat(page.locator("main button:visible")).hasCount(0);
+    assertThat(page.locator("main button:visible")).hasText(new String[] {"HTML", "JSON", "CSV"});
     assertThat(page.locator("#health")).hasText("Healthy");
     RequestOptions options = RequestOptions.create().setHeader("Authorization", "Bearer " + token);
     assertThat(page.request().post(getUrl() + "api/origin/keys/rotate", options).status())
