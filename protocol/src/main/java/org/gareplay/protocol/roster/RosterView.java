@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether one phone sends. All times are on its own turn clock; no frame supplies one.
  *
- * <p>Frames are not authenticated, so they can only add evidence, which starts no sender. They stop
+ * <p>Frames are not authenticated, so they can only add evidence, which expires no head. They stop
  * neither a head that serves nor a phone that the edge has selected.
  */
 public final class RosterView {

@@ -105,6 +105,10 @@ final class RosterStudy {
       long[] timesMs = measureFailoversMs(conditions, design, fault, hasForger, seedCount);
       row.append(" | " + timesMs[timesMs.length / 2] + ", " + timesMs[timesMs.length - 1]);
     }
+    if (hasForger) {
+      System.out.println(row);
+      return;
+    }
     IdleCost cost = measureIdleCost(conditions, design, 10);
     System.out.printf(
         Locale.ROOT,
@@ -129,11 +133,23 @@ final class RosterStudy {
       counts.merge("late", countLateFailovers(meter, 0), Long::sum);
       counts.merge(
           "late without short terms", countLateFailovers(meter, MIN_COUNTED_TERM_US), Long::sum);
+      counts.merge(
+          "late after a hidden fault", countLateFailoversAfterHiddenFault(meter), Long::sum);
       counts.merge("absorbed losses", (long) meter.absorbedLossCount, Long::sum);
       counts.merge("healthy heads replaced", (long) meter.healthyReplacementCount, Long::sum);
       counts.merge("unconverged seeds", run.hasConverged() ? 0L : 1L, Long::sum);
     }
     System.out.println(counts);
+  }
+
+  private static long countLateFailoversAfterHiddenFault(SenderMeter meter) {
+    return meter.listFailovers(0).stream()
+        .filter(failover -> failover.getDurationUs() > FailoverBudget.LIMIT_US)
+        .filter(
+            failover ->
+                meter.hiddenFaultTimesUs.stream()
+                    .anyMatch(timeUs -> timeUs >= failover.startUs() && timeUs < failover.endUs()))
+        .count();
   }
 
   private static long countLateFailovers(SenderMeter meter, long minTermUs) {

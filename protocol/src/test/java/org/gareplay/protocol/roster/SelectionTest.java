@@ -131,6 +131,17 @@ class SelectionTest {
     assertThat(view.updatePosition(2)).isNull();
   }
 
+  @Test
+  void standbyWithoutAFrameForOneSecond_sendsOnlyIfTheEdgeSelectsIt() {
+    RosterView view =
+        new RosterView(3, new RosterReport(ROSTER, TIMEOUTS, evidence, Map.of(), 0), 0);
+    assertThat(view.updatePosition(999_999)).isZero();
+    assertThat(view.updatePosition(1_000_000)).isNull();
+
+    view.onReport(new RosterReport(ROSTER, TIMEOUTS, evidence, Map.of(3, 1), 1), 1_000_000);
+    assertThat(view.updatePosition(1_000_000)).isEqualTo(1);
+  }
+
   private Selection selectSenders(long nowUs) {
     return Selection.selectSenders(ROSTER, evidence, TIMEOUTS, nowUs);
   }
