@@ -1,0 +1,195 @@
+# One roster instead of leases, deputies and substitutes
+
+**State.** `protocol.roster` and a model of it exist. No phone or edge calls it, so failover in the product is unchanged.
+All roster figures are from the model, which has no video, no tower bandwidth and no collisions. They say nothing about supply.
+
+## Problem
+
+Failover exceeded 1 s in 6 and in 2 of 40 random venues. Edges and standbys both change a lease, without a term, and a takeover
+lasts until the edge ends it. Each fix added a rule, and `edge.lease` tripled to 3,279 lines ([leases](lease-renewals.md), [substitutes](lost-substitutes.md)).
+
+### Baseline: detection or supply
+
+The report's `late_failovers` now splits each late clock ([definition](../docs/emulator.md#the-failover-clock)). These are the leases at 968f40d0, on the campaign seeds
+with 8 to 80 phones and a crash, pause or cut of a head. Larger venues were not run.
+
+| Seeds | Run | Hold | Failovers | Late: detection | Late: supply | False takeovers |
+|---|---|---|---|---|---|---|
+| Of 510,001 to 514,500 | 205 | 184 | 1,034 | 6 | 22 | 492 |
+
+Detection: 510066 (two), 510155, 510314 (never replaced), 510401 and 513633. Supply: 510246, 510267, 510921, 511617, 511774, 511867, 512291, 513173, 513291, 514097, 514318 and 514406.
+Other failures, not traced: durability and an unserved request in 510678 and 513023, playout in 514149 and 514283, and no recovery in 513023, 513351, 513462 and 513953.
+
+The label uses the phone's role, not its frames: an appointment that has not arrived is detection, and a head with nothing to send is supply.
+A miss is detection only if that part alone exceeds 1 s, so read `detection_ms` too: 16 of the 22 supply misses had spent 650 ms or more on it.
+The roster's 860 ms for a mute head leaves even less, so its first frames must be useful.
+
+## Design
+
+| Class | Job |
+|---|---|
+| `Roster` | Term, version, ranked phones, sender count. The first five are heads. |
+| `Evidence` | Per phone, when it last served and when the edge last confirmed its heartbeat. Both merge by maximum. |
+| `Selection.selectSenders` | The first five unexpired phones send. For each missing one, one more standby starts per rank step. |
+| `RosterView` | A phone's state. It sends if its own selection or the edge's contains it. |
+| `ModelEdge` (tests) | The edge's part, to be moved into the product. |
+
+| Timer | Value | Derivation |
+|---|---|---|
+| Rank step | 12 ms | Send jitter and clock error |
+| Evidence | 860 ms | 1 s, less ten rank steps and 20 ms |
+| Turn | Frame gap + 20 ms, at least 260 | Replaces the evidence timeout while the heartbeat is overdue. The minimum is a beacon interval and a scan. |
+| Heartbeat | 70 ms + tower delay | Measured by the edge, whose own rank step is twice this |
+| Link | Evidence − turn | A phone stops marking its frames as serving |
+| Reception | Evidence − 2 × heartbeat | The edge stops confirming a phone that receives no frames |
+| Minimum term | 333 ms | Before a standby yields to another standby |
+
+The first proposal had one time per phone, and strict ranks. It changed in five ways:
+
+1. **A second time per phone.** With one, the link timeout and the evidence timeout add up, and a crash is as slow as any other fault.
+   An overdue heartbeat and a missed turn now run in parallel at the standby. The leases wait for both at the edge, in series.
+2. **A standby that serves precedes an idle one,** so a late report restarts no race.
+3. **A phone also obeys the edge's selection,** which uses only verified tags. That limits forgery, and tells the edge whom to supply.
+4. **A beacon in cycles over 280 ms,** two rounds after the turn.
+5. **A phone that has received no frame for 1 s follows only the edge.**
+
+## Variants
+
+`RosterStudy designs INDEX 200`, with indices 0 to 2. Three of five heads fail at once, in 200 seeds. Times are the median and the maximum in ms, to the first frame
+of a phone that then sends for 250 ms. False starts (per block and minute) and extra airtime are from one run of ten minutes without faults.
+A start is charged half a turn, and a beacon an estimated 4 % of one. The forger's row has 50 seeds.
+
+**Match day:** a cycle of 270 ms, a fifth of the turns missed, tower delays of 40 to 200 ms.
+
+| Design | Crash | Mute | Receiver cut | Tower cut | False starts | Airtime, % |
+|---|---|---|---|---|---|---|
+| Chosen | 333, 429 | 697, 862 | 707, 855 | 521, 837 | 10.8 | 1.09 |
+| No pooled sightings | 324, 458 | 559, 858 | 705, 855 | 480, 834 | 55.4 | 8.78 |
+| Reports every 250 ms | 328, 419 | 693, 862 | 705, 838 | 413, 794 | 9.8 | 1.27 |
+| Timeout 720 ms | 334, 429 | 551, 722 | 570, 719 | 420, 703 | 12.8 | 1.50 |
+| Rank step 40 ms | 346, 424 | 715, 862 | 727, 857 | 579, 837 | 8.0 | 0.83 |
+| Overdue heartbeats at the edge only | 657, 831 | 703, 863 | 1165, 1411 | 1105, 1355 | 0.7 | 0.11 |
+| One time, 860 ms | 702, 863 | 702, 863 | 1258, 1425 | 1190, 1421 | 0.8 | 0.12 |
+| Radio alone, 860 ms | 578, 857 | 586, 857 | 1130, 1427 | 1055, 1412 | 40.9 | 6.73 |
+| One time, 560 ms | 400, 559 | 401, 562 | 660, 864 | 601, 838 | 60.5 | 3.23 |
+| Radio alone, 560 ms | 298, 560 | 297, 560 | 498, 805 | 455, 781 | 119.2 | 19.80 |
+| Chosen, with a forger | 598, 1156 | 598, 1156 | 1159, 1362 | 1113, 1317 |  |  |
+
+**Slow:** a cycle of 500 ms, delays of 100 to 300 ms, and three times the stalls and scans.
+
+| Design | Crash | Mute | Receiver cut | Tower cut | False starts | Airtime, % |
+|---|---|---|---|---|---|---|
+| Chosen | 508, 632 | 694, 867 | 687, 884 | 576, 806 | 28.9 | 9.06 |
+| No pooled sightings | 475, 613 | 553, 864 | 689, 861 | 577, 853 | 65.4 | 17.21 |
+| No beacons | 481, 641 | 526, 874 | 691, 874 | 560, 837 | 175.2 | 24.93 |
+| Reports every 250 ms | 495, 617 | 699, 865 | 690, 866 | 539, 875 | 35.5 | 10.21 |
+| Timeout 720 ms | 494, 614 | 558, 732 | 577, 812 | 539, 806 | 86.9 | 18.33 |
+| Rank step 40 ms | 513, 641 | 719, 869 | 714, 903 | 593, 841 | 23.1 | 8.20 |
+| Overdue heartbeats at the edge only | 711, 866 | 710, 866 | 1234, 1550 | 1167, 1396 | 6.7 | 4.84 |
+| One time, 860 ms | 711, 866 | 710, 866 | 1235, 1406 | 1169, 1396 | 6.0 | 4.75 |
+| Radio alone, 860 ms | 586, 855 | 591, 861 | 1104, 1410 | 1039, 1361 | 45.1 | 13.18 |
+| One time, 560 ms | 344, 567 | 342, 564 | 557, 796 | 495, 779 | 163.6 | 22.63 |
+| Radio alone, 560 ms | 247, 556 | 247, 550 | 445, 795 | 365, 761 | 139.1 | 32.65 |
+| Chosen, with a forger | 839, 1633 | 839, 1636 | 1353, 2127 | 1293, 2027 |  |  |
+
+**Bursts:** a cycle of 20 ms, 30 % loss in bursts of 200 ms, delays of 20 to 40 ms.
+
+| Design | Crash | Mute | Receiver cut | Tower cut | False starts | Airtime, % |
+|---|---|---|---|---|---|---|
+| Chosen | 252, 272 | 852, 875 | 790, 876 | 797, 864 | 33.2 | 1.57 |
+| No pooled sightings | 144, 263 | 715, 870 | 746, 863 | 615, 851 | 64.9 | 3.38 |
+| Reports every 250 ms | 251, 306 | 851, 877 | 788, 875 | 712, 860 | 44.5 | 2.16 |
+| Timeout 720 ms | 252, 271 | 711, 739 | 653, 726 | 661, 733 | 61.8 | 3.17 |
+| Rank step 40 ms | 253, 301 | 852, 903 | 844, 902 | 803, 875 | 16.9 | 0.80 |
+| Overdue heartbeats at the edge only | 427, 842 | 853, 875 | 1074, 1108 | 1010, 1108 | 4.4 | 0.18 |
+| One time, 860 ms | 852, 875 | 853, 875 | 1388, 1470 | 1401, 1464 | 4.2 | -0.13 |
+| Radio alone, 860 ms | 724, 873 | 724, 870 | 1213, 1467 | 1261, 1453 | 27.0 | 0.91 |
+| One time, 560 ms | 551, 573 | 551, 572 | 786, 919 | 788, 873 | 35.5 | 1.47 |
+| Radio alone, 560 ms | 395, 563 | 396, 564 | 583, 864 | 600, 874 | 100.5 | 8.17 |
+| Chosen, with a forger | 426, 904 | 426, 904 | 1008, 1212 | 945, 1186 |  |  |
+
+- "One time" has neither overdue heartbeats nor the edge's selection, and "radio alone" no pooled sightings either.
+- "At the edge only" is nearest to the leases. Its 657 ms compares with their 590 ms on match day; that is the model's only calibration.
+- One time with 560 ms also meets the median of 450 ms and the bound. It is simpler, and on match day costs three times the extra airtime and six times the false starts.
+- A rank step of 40 ms saves a fifth to a half of the false starts, but only three failed standbys would then fit in the second.
+- Reports every 250 ms lose little here, and save tower bytes. With 200 ms of jitter they come close to the link timeout, and the property test has not run with them.
+- No row replaced a healthy head in its ten minutes.
+
+## The bound
+
+Five working phones transmit at most 1 s after a fault, if:
+
+1. A listed standby works, and is neither scanning nor silent on the radio for 1 s. Turn clocks are within 2 ms of the truth, and send jitter is at most 10 ms.
+2. For a cut receiver or tower link, that standby also receives an edge's reports, with a delay of at most 300 ms. During a change of edge, the second counts from its end.
+3. No standby has a *hidden fault* meanwhile: a cut receiver or tower link, or any fault within 1 s of a false start. The second then counts from that fault.
+4. No frame is forged.
+
+No evidence of a crashed or mute phone is later than its fault, so it has expired everywhere after 860 ms, and the tenth standby starts 108 ms later.
+Loss, delay, duplication and stale rosters only make evidence older, which starts phones sooner. A phone with a cut link stops marking frames after the link timeout,
+and is overdue by then, so the turn timeout completes the same 860 ms.
+
+`RosterStudy faults FIRST_SEED SEED_COUNT SPARE_COUNT` draws the campaign's ranges, and up to ten faults within 3 s, many of them on a replacement or on the next rank.
+A third of the seeds change the edge. The design was developed on seeds 0 to 1,499; `RosterPropertyTest` runs the first 400.
+
+| Unseen seeds | Spare standbys | Failovers | Beyond the bound | Over 1 s from the first fault | The same, without terms under 250 ms | Not converged |
+|---|---|---|---|---|---|---|
+| 10,000 from 100,000 | At least 3 | 44,868 | 0 | 358 | 467 | 0 |
+| 2,000 from 200,000 | Possibly none | 10,115 | 2 | 109 | 137 | 0 |
+
+So **assumptions 2 and 3 excuse 0.8 % of these failovers, which the emulator's clock would count.** In the first 2,000 seeds, 48 of 81 follow a hidden fault, and the rest a link fault in a change of edge.
+The two beyond the bound (200855 and 201512, 1,085 and 1,034 ms) had three standbys in all, and were not traced. Nor were the 13 healthy heads that the edge replaced in the 10,000 seeds.
+
+The test catches five planted errors on every run. These edits of the source were each run once on its 400 seeds:
+
+| Edit | Beyond the bound | Seeds not converged |
+|---|---|---|
+| The merge keeps the last value | 0 | 93 |
+| Frames count whether or not their sender serves | 66 | 159 |
+| No further standby starts after a step | 250 | 100 |
+| One sender too few | 627 | 246 |
+| No timer | 0 | 0 |
+| No rule 5 | 0 | 0 |
+
+Only `SelectionTest` catches the last two. In the model, frames and reports trigger the selection often enough, and the beacons, added later, hide the need for rule 5.
+
+### Where no design meets it
+
+- A cut tower link looks like a stall for 1 s, and a cut receiver like a burst of loss. Any design that keeps the promise starts a standby for the longer stalls and bursts.
+- If the replacement's own link is cut just before it starts, nobody can know in time. Starting *m* standbys for each loss survives *m* − 1 such faults, and no more than that.
+- While no phone reaches an edge, a head's cut tower link cannot be observed. A cut receiver could be, with a second bit in the frame, which was not built.
+- A block's only spare cannot transmit during its scan. That costs up to 150 ms, for which only a shorter timeout makes room.
+
+### Forged frames
+
+A frame supplies no time, and can only add evidence. It cannot expire a head, stop one that serves, or stop a phone that the edge selects.
+It can hide a loss from the standbys, which leaves the edge's slower selection: the last row of each table. The edge treats a phone with wrong tags as overdue.
+A crashed or mute head is then still replaced within 1 s on a fast tower, which is what `ForgedFrameTest` demands today. On slower towers, and for link faults, it is not.
+The leases were not measured there, and the model has no replay of a valid tag, which adds up to 380 ms. A forger can also raise the false starts, by making heads overdue.
+
+## What failed
+
+- **Without rule 5,** 14 of 500 seeds never converged. With a long cycle and a slow tower, pooled evidence is older than 860 ms, so a standby without a receiver started in every cycle.
+- **Without a minimum term,** 213 failovers of 1,500 seeds were late once terms under 250 ms were discounted, as the emulator's trial would: standbys displaced each other.
+  A term of 300 ms left 86, and one of 1 s left 87. The price is more surplus senders: 510, 730 and 1,017 losses beside one.
+- **A false start is not cheap in a long cycle:** 25 % of the airtime without beacons, and still 9 % with them.
+
+## Integration
+
+**Settle this first.** The roster restores a count, but the failover clock demands one new start per lost head, and a surplus sender is a head to it.
+A sender that fails beside a surplus one starts nobody, and would score as never replaced. That happened 4,866 times in the 10,000 seeds, whose faults aim at that moment.
+With the clock unchanged, the edge must then select one more standby for a second, as `SubstituteMonitor` does today. That needs a count of losses per roster, and is not modelled.
+
+1. **Messages.** `RosterReport` replaces `LeaseRenewals` and the two lists of `HeadAssignment`, whose schedule stays. Send it every 100 ms, and at once when a heartbeat becomes overdue.
+   Two ages of 16 bits per phone make about 150 bytes, or 180 kbit/s per block: too much for a starved tower, so send identifiers only with a new version, and ages only of unexpired phones.
+   `Heartbeat` gains the term, the version and the age of the last reception, and loses `Claim`. A `Status` to a new edge carries the whole roster. `LeaseReport` goes.
+2. **Frames.** A sender tags a frame only while `isServing`, and receivers read a tag of 0 as not serving. The MAC must then avoid 0. `HeadTransmitter` adds the beacon.
+3. **Phone.** `HeadRole` calls `RosterView` on each frame, report and `getValidUntilUs`. On a start it sends half a turn at once, in any cycle: the medians above depend on that,
+   so `StartBurst` becomes unconditional. `LeaseWatcher` and `LeaseView` go. `PeerMonitor` stays.
+4. **Edge.** Move `ModelEdge` into `edge.lease`. `LeaseTable`, `Lease`, `SubstituteMonitor`, `DeputySupply`, `StandbyPrefetch`, the liveness tests of `LeaseMonitor`, and most of `HeadLeases` and `HeadSelector` go,
+   with the duties `DEPUTY` and `RETIRING`. `CandidatePool` fills the ranks and drops failed standbys. For rotation, pollution, withholding and displacement, add the successor to the edge's selection,
+   wait for its evidence, and call `replaceHead`. Only that call is a removal; it takes at least 1 s after an expiry.
+5. **Supply.** Stripes go to the selected phones whose heartbeats are not overdue. An overdue head gets none, and its downloader slot passes to the standby at its position.
+   That slot is held for a second after its last video, so reserve one per cluster where the budget allows. Until the first stripe, `ShareRecoder` fills every turn.
+6. **Not modelled.** A lone head on an empty channel receives no frames and so never serves; let a standby answer its beacon. Also absent: fewer than five heads, recruiting
+   members once all standbys are gone, phones out of each other's range, losses that all receivers share, queues in the tower, and two edges that both keep phones for long.
+7. **Accept** on paired campaign seeds and the full bowl, with `late_failovers`, false takeovers and airtime. Small venues alone hide the need for supply.
