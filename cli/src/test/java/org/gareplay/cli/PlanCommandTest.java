@@ -45,7 +45,9 @@ class PlanCommandTest {
     VenueFile venue = VenueFile.readFile(plan.resolve("venue.json"));
     assertThat(venue.radio().widthMhz()).isEqualTo(20);
     assertThat(venue.blocks())
-        .containsExactly(new VenueFile.Block(2.25, 2, 0), new VenueFile.Block(2.25, 2, 0));
+        .containsExactly(
+            new VenueFile.Block(2.25, 2, 0, STAND + ", from 0 m"),
+            new VenueFile.Block(2.25, 2, 0, STAND + ", from 8 m"));
 
     Scenario scenario = ScenarioParser.readFile(plan.resolve("scenario.json"), List.of());
     assertThat(scenario.drawVenue().phones())
