@@ -44,6 +44,7 @@ Generated records of three hours, 1,000 blocks, 10 stands and 20 edges in one pr
 | First version, serial collector | 15.0, 11.5, 10.0 s |
 | Parsing in parallel, and summing a record's stands first; G1 | 9.8, 12.4, 9.8 s |
 | The same with the parallel collector | 10.4, 10.5, 8.7 s |
+| The same, repeated when the machine was less busy | 4.7, 4.4, 4.5 s |
 
 ## Cost and next steps
 
