@@ -111,8 +111,12 @@ class TicketCommandTest {
     String[] words = command.split(" ", -1);
     List<String> tokens =
         issueTokens(
-            "Stand;Tier;Section;Row;Seat;venue_block;venue_seat\n"
-                + "North;Lower;N1;AA;7;0;0\nNorth;Upper;N2;AA;7;0;1\nSüd;Lower;S1;AA;7A;0;2\n",
+            """
+            Stand;Tier;Section;Row;Seat;venue_block;venue_seat
+            North;Lower;N1;AA;7;0;0
+            North;Upper;N2;AA;7;0;1
+            Süd;Lower;S1;AA;7A;0;2
+            """,
             words[0],
             words[1]);
     stopOrigin();
