@@ -27,6 +27,8 @@ Edges no longer report deadlines. In simulations of one cluster with 200 ms segm
 - **Adding the longest of eight recent rounds to the delay.** After disks recovered from 600 ms syncs, segments got 2,594 ms instead of 2,000.
 - **Adding one sync.** On a busy disk a proposal first waits for the running sync: 1,101 ms were left at 900 ms per sync. The leader now adds the previous round's duration,
   limited to one or two current syncs plus the round trip.
+- **An estimate may be too long.** When disks recovered from 695 ms syncs, the deadlines of the backlog lay 1.3 s beyond the publication plus the delay, and campaign seed 514283
+  had 2,394 late outcomes; da272c7e holds on it. A segment now waits until 50 ms before its expected publication. `TimelineTest.shouldNotLengthenThePlayoutDelayWhenSlowDisksRecover` covers it.
 
 ## Cost
 

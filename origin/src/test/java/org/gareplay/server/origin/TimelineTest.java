@@ -207,6 +207,26 @@ class TimelineTest extends ShortSegmentFixture {
     assertThat(cluster.edge.manifests.size()).isGreaterThan(2 * (165 - 6 * fsyncMs / 200 - 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 695, 900})
+  void shouldNotLengthenThePlayoutDelayWhenSlowDisksRecover(int fsyncMs) {
+    for (int slowMs : new int[] {6000, 6300, 6600}) {
+      cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 1000L * fsyncMs);
+      cluster.advanceMs(slowMs);
+      cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 5000);
+      cluster.advanceMs(5000);
+    }
+
+    assertThat(cluster.edge.manifests.values())
+        .hasSizeGreaterThan(300)
+        .allSatisfy(
+            manifest ->
+                assertThat(
+                        manifest.deadlineMs()
+                            - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000)
+                    .isLessThan(PLAYOUT_DELAY_MS + 100));
+  }
+
   /**
    * The leader crashes at each step of a commit, which takes about 20 ms. Only a crash between the
    * proposal of a deadline and its publication takes the failover out of the playout delay.

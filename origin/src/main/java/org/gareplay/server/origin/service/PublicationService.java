@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * has two. A leader that crashes in between shortens that segment's playout delay.
  */
 public final class PublicationService {
+  /** Half of the 100 ms by which an outcome may follow the publication plus the playout delay. */
+  private static final long MAX_EARLINESS_MS = 50;
+
   /** Has either a record or a live segment. */
   private record PendingChange(
       int logIndex, @Nullable SignedRecord record, @Nullable SegmentId segment) {}
@@ -55,7 +58,10 @@ public final class PublicationService {
   /** The deadlines of the other ones. */
   private final Map<SegmentId, Long> proposedDeadlinesMs = new HashMap<>();
 
-  /** Those that an earlier leader committed, and possibly published. */
+  /** The times of publication that those deadlines assume. */
+  private final Map<SegmentId, Long> expectedPublicationsMs = new HashMap<>();
+
+  /** The segments that an earlier leader committed, and possibly published. */
   private final Set<SegmentId> inheritedSegments = new HashSet<>();
 
   private final Consumer<SegmentId> segmentListener;
@@ -83,6 +89,7 @@ public final class PublicationService {
     changes.clear();
     unscheduledSegments.clear();
     proposedDeadlinesMs.clear();
+    expectedPublicationsMs.clear();
     inheritedSegments.clear();
     if (log.isLeader()) {
       inheritedSegments.addAll(state.getUnrecordedSegments());
@@ -147,16 +154,24 @@ public final class PublicationService {
     }
   }
 
+  /** A deadline that is final sooner than expected would otherwise lengthen the playout delay. */
   private boolean isPublishable(PendingChange change) {
-    return change.segment == null || state.hasKnownDeadline(change.segment);
+    return change.segment == null
+        || (state.hasKnownDeadline(change.segment)
+            && time.getNowMs() + MAX_EARLINESS_MS
+                >= expectedPublicationsMs.getOrDefault(change.segment, 0L));
   }
 
   private void proposeDeadlines() {
     List<SegmentDeadline> proposals = new ArrayList<>();
     while (!unscheduledSegments.isEmpty()) {
       SegmentId segment = unscheduledSegments.remove();
-      long deadlineMs = chooseDeadlineMs(segment);
+      long publicationMs =
+          time.getNowMs()
+              + Math.min(state.getDirectory().playoutDelayMs(), deadlines.estimateDurationMs());
+      long deadlineMs = chooseDeadlineMs(segment, publicationMs);
       proposedDeadlinesMs.put(segment, deadlineMs);
+      expectedPublicationsMs.put(segment, publicationMs);
       proposals.add(new SegmentDeadline(segment, deadlineMs));
       if (!inheritedSegments.contains(segment)) {
         segmentListener.accept(segment);
@@ -169,6 +184,7 @@ public final class PublicationService {
 
   private List<SignedRecord> publishSegment(SegmentId segment) {
     proposedDeadlinesMs.remove(segment);
+    expectedPublicationsMs.remove(segment);
     inheritedSegments.remove(segment);
     // The next leader publishes each segment whose deadline the log lacks.
     entries.addDeadline(new SegmentDeadline(segment, state.getDeadlineMs(segment)));
@@ -182,7 +198,7 @@ public final class PublicationService {
    * strictly, also after a change of that delay. This never moves a signed one, because segments
    * are published in order.
    */
-  private long chooseDeadlineMs(SegmentId segment) {
+  private long chooseDeadlineMs(SegmentId segment, long publicationMs) {
     SegmentIndex index = state.getIndex(segment.streamId());
     int previousIndex = index.countBelow(segment.number()) - 1;
     long previousMs =
@@ -190,7 +206,6 @@ public final class PublicationService {
     long earlierMs =
         inheritedSegments.contains(segment) ? deadlines.findEarlierDeadlineMs(segment) : 0;
     int delayMs = state.getDirectory().playoutDelayMs();
-    long publicationMs = time.getNowMs() + Math.min(delayMs, deadlines.estimateDurationMs());
     return Math.max(previousMs + 1, earlierMs != 0 ? earlierMs : publicationMs + delayMs);
   }
 
