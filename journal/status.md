@@ -1,0 +1,3 @@
+# Status
+
+Each open target, and its latest figure.
