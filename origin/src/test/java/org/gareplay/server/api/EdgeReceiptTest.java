@@ -92,6 +92,6 @@ class EdgeReceiptTest {
   private static boolean isAnyOutdated(LoopbackOrigins origins) {
     return Arrays.stream(origins.servers)
         .map(server -> String.valueOf(server.getReplica().getStatus().problem()))
-        .anyMatch(problem -> problem.contains("old copy"));
+        .anyMatch(problem -> problem.startsWith("the data directory is an old copy"));
   }
 }
