@@ -17,9 +17,9 @@ No rule of the relaying has changed since da272c7e.
 | | Clip start p95, ms; stall share | 800; 0.01 | 1,196, 1,681, 716; 0.145, 0.047, 0.003 | Stalls 0.039, 0.006, 0.006 | One seed |
 | | `clip_mbps`; tower peak | 3.3; 50 | 0.44 to 0.47; 90 to 97 | | No |
 | | Late failovers | 0 | 1, 1, 0 | 2, 0, 1 | No |
-| match-day, 200 ms | `played_mbps` | 3.1 | 2.27, 1.96, 1.89 | 2.55, 2.28, 2.09 | No |
-| | `motion_share`; worst cluster | 0.999; 0.99 | 0.9958, 0.9992, 0.9994; 0.957, 0.984, 0.992 | 0.9987, 0.9963, 0.9995 | One seed |
-| | Failover median, ms; false takeovers | 450; 20 | 593 to 604; 103 to 174 | 578 to 601; 120 to 167 | No |
+| match-day, 200 ms | `played_mbps` | 3.1 | 2.58, 1.91, 1.89 | 2.55, 2.28, 2.09 | No |
+| | `motion_share`; worst cluster | 0.999; 0.99 | 0.9924, 0.9997, 0.9993; 0.894, 0.987, 0.991 | 0.9987, 0.9963, 0.9995 | One seed |
+| | Failover median, ms; false takeovers | 450; 20 | 536 to 595; 80 to 166 | 578 to 601; 120 to 167 | No |
 | goal-bowl, goal-stadium, arena-20mhz, match day at 80 MHz | `played_mbps` | 2.2, 1.65, 3.1, in full | Not run | | No |
 
 ## Failover
@@ -33,7 +33,7 @@ Of 205 small campaign seeds with a head fault, 184 hold (target 98 %); 6 of thei
 
 | Figure | Target | Now | Met |
 |---|---|---|---|
-| match-day, CPU and wall time against da272c7e | A third | MATCHDAY | No |
+| match-day, CPU and wall time against da272c7e | A third | CPU 0.63, 0.55, 0.63; wall 0.48, 0.43, 0.50 (222 to 238 s); heap 4 to 5 GB instead of 17 to 19 | No |
 | cameras-stand, CPU | Half | About 0.9, from one shortened run | No |
 | A member's receive path; wake-ups a second | Half; 200 | 0.75 to 0.92; one per frame. [Batches](frame-batches.md) reach 121, and are reverted. | No |
 | goal-bowl in 20 GB; goal-stadium in 48 GB | 10 and 30 minutes | Not run. A phone holds [320 kB instead of 2 MB](packed-segments.md) on 405 phones. | Unknown |

@@ -32,6 +32,25 @@ few senders of a window receive all its frames, and the others none.
 With free phones the run would still miss it, so the harness, the effects and the tower must shrink or run in parallel too. An earlier profile on 3 threads had put
 the serial phase at 2 to 3 % of the CPU time, which is true and misleading: it is 28 % of the wall time.
 
+## After the first speed work
+
+9bf6f2ea, alternating with da272c7e on the same machine. It has the [shorter serial phase](serial-phase.md), [packed segments](packed-segments.md), the shared parse and the
+[cheaper window code](joint-decoding.md), but not the [batches](frame-batches.md). The host withheld 69 to 727 vCPU-seconds from da272c7e's runs and 17 to 211 from these, which flatters the ratio
+of wall times; against da272c7e's fastest run it is 0.50 to 0.54. About 8 % of the CPU time was saved by the shared checksum, which lowers the bitrate.
+
+| Quantity | Seed 301 | 302 | 303 |
+|---|---|---|---|
+| Wall time of the process, s: da272c7e; now | 492; 238 | 541; 231 | 443; 222 |
+| CPU time, core-seconds: da272c7e; now | 6,997; 4,421 | 7,206; 3,993 | 6,395; 4,007 |
+| Serial phases: harness; tower; medium access; effects, s | 7; 7; 8; 11 | 8; 7; 5; 11 | 8; 7; 5; 11 |
+| Parallel phase until half; 90 %; all threads had finished, s | 117; 154; 189 | 111; 150; 184 | 108; 143; 175 |
+| Until the 90 %: computing; waiting | 75 %; 25 % | 69 %; 31 % | 73 %; 27 % |
+| Time in tasks: phones; edges, thread-seconds | 3,507; 265 | 3,076; 278 | 3,130; 253 |
+| Tail after the 90 %, by the last task: phones; an edge; an origin, s | 33; 2; 1 | 30; 3; 1 | 28; 2; 1 |
+| Pauses of the collector, s; heap after the last young collection, GB | 10; 4.7 | 10; 4.6 | 10; 3.8 |
+
+The run now takes 23 times the limit. The phones' 3,100 to 3,500 thread-seconds stand in the way: evenly spread, they alone are 100 s.
+
 ## Single requests
 
-For a fan, the request is a segment. In the same runs it plays 357 to 389 ms after its capture ends (median), and the slowest 1 % after 942 to 1,126 ms.
+For a fan, the request is a segment. In the latest runs it plays 355 to 378 ms after its capture ends (median), and the slowest 1 % after 928 to 1,327 ms.
