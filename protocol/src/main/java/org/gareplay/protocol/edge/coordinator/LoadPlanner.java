@@ -25,32 +25,14 @@ final class LoadPlanner {
   /** A phone that waits for saved video weighs this much more than one that watches live. */
   private static final double REPLAY_WEIGHT = 1.5;
 
-  /** From this share on, saved video takes the turns that live video leaves. */
-  private static final double MIN_SATURATING_SHARE = 0.2;
-
   /** Needed frames leave the rest of the airtime for a key frame's queue to drain. */
   private static final double MAX_NEEDED_SHARE = 0.9;
 
   /** A replay starts once its first segment has arrived, so it must arrive faster than it plays. */
   private static final double REPLAY_SPEED = 2;
 
-  /** Heads decode from what they overhear once it has this much surplus. */
-  private static final double OVERHEARD_SURPLUS = 1.15;
-
-  /** Where the median phone gets this share of the frames, nearly all senders hear each other. */
-  private static final double SHARED_MEDIUM_SHARE = 0.55;
-
   /** A low margin shows bursts that the mean delivery hides. They at most double the redundancy. */
   private static final double MIN_PROTECTED_MARGIN = 0.25;
-
-  /**
-   * Where no two blocks send at once, requests at this rate cost less than the top-ups that they
-   * save.
-   */
-  private static final int MIN_CONTENTION_PERCENT = 10;
-
-  /** Below this margin, top-ups have failed to replace feedback even under spatial reuse. */
-  private static final double MIN_TOPPED_UP_MARGIN = 0.5;
 
   /** Smaller blocks have downloader slots for only a few heads, which leave phones unreached. */
   private static final int MAX_SPARSE_PHONE_COUNT = 40;
@@ -61,14 +43,8 @@ final class LoadPlanner {
   /** Needed frames up to this share leave room for requests, members and optional frames. */
   private static final double MAX_SPARSE_NEEDED_SHARE = 0.5;
 
-  /** The share at which phones may ask members although they hear heads. */
-  private static final int MIN_SPARSE_CONTENTION_PERCENT = 30;
-
   /** Optional frames span windows, and so serve the phones whose requests nobody hears. */
   private static final double MIN_OPTIONAL_MARGIN = 0.6;
-
-  /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
-  private static final double SPARE_TOWER_SHARE = 0.5;
 
   private LoadPlanner() {}
 
@@ -105,7 +81,6 @@ final class LoadPlanner {
               playoutDelayMs);
     }
     double kbps = Math.max(1, live.kbps());
-    boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
     // Phones that miss in sparse blocks hear no head, so they need members and not more frames.
     boolean smallBlocks = getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
     boolean sparse = smallBlocks && delivery.medianShare() < MAX_SPARSE_SHARE;
@@ -124,23 +99,21 @@ final class LoadPlanner {
                 REDUNDANCY_FACTOR / delivery.weakShare() / Math.sqrt(margin),
                 MAX_NEEDED_SHARE * airtimeKbps / kbps));
     double neededShare = redundancy * kbps / airtimeKbps;
-    // A frame outside the turns also destroys frames whose senders do not hear it.
-    double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
-    int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
-    boolean toppedUp = previous.hasSpatialReuse() && margin >= MIN_TOPPED_UP_MARGIN;
-    contentionPercent = Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
     boolean roomy = neededShare < MAX_SPARSE_NEEDED_SHARE;
-    if ((sparse || (smallBlocks && roomy))
-        && previous.controller().margin() < MIN_TOPPED_UP_MARGIN) {
-      contentionPercent = Math.max(MIN_SPARSE_CONTENTION_PERCENT, contentionPercent);
-    }
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
-    // Replays displace the optional frames, so only the tower's symbols can span windows.
-    boolean saturated = replayShare >= MIN_SATURATING_SHARE;
-    boolean windowsSupplied = saturated && topKbps < SPARE_TOWER_SHARE * towerKbps;
-    // On slower downlinks, further copies of live video would displace saved video.
-    double maxSupplyKbps =
-        saturated && !windowsSupplied ? 0 : Math.min(topKbps, SPARE_TOWER_SHARE * towerKbps);
+    SupplyPlanner.Supply supply =
+        SupplyPlanner.planSupply(
+            previous,
+            new SupplyPlanner.RadioLoad(
+                kbps,
+                topKbps,
+                redundancy,
+                neededShare,
+                replayShare,
+                margin,
+                sparse || (smallBlocks && roomy)),
+            towerKbps);
+    int contentionPercent = supply.contentionPercent();
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
     double replayKbps =
         (Math.min(airtimeKbps / redundancy, towerKbps) - kbps)
@@ -151,11 +124,8 @@ final class LoadPlanner {
         topKbps / Math.max(1, radioKbps),
         topKbps / Math.max(1, towerKbps),
         redundancy,
-        (shared && !windowsSupplied) || topKbps > EFFICIENCY * towerKbps
-            ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
-            : redundancy,
-        // Misses on a roomy channel suggest heads that hear too little of each other to recode.
-        Math.max(1, Math.min(1 / previous.controller().margin(), maxSupplyKbps / kbps)),
+        supply.ratio(),
+        supply.factor(),
         // After misses, some of the idle turns are of more use to repair and member relays.
         (1 - contentionPercent / 200.0)
             * Math.max(roomy || sparse ? MIN_OPTIONAL_MARGIN : 0, previous.controller().margin()),

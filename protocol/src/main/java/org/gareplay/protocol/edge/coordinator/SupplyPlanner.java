@@ -1,0 +1,82 @@
+package org.gareplay.protocol.edge.coordinator;
+
+/** Decides how many of a zone's frames the tower supplies, and how much air contention may take. */
+final class SupplyPlanner {
+  /** From this share on, saved video takes the turns that live video leaves. */
+  private static final double MIN_SATURATING_SHARE = 0.2;
+
+  /** Heads decode from what they overhear once it has this much surplus. */
+  private static final double OVERHEARD_SURPLUS = 1.15;
+
+  /** Where the median phone gets this share of the frames, nearly all senders hear each other. */
+  private static final double SHARED_MEDIUM_SHARE = 0.55;
+
+  /**
+   * Where no two blocks send at once, requests at this rate cost less than the top-ups that they
+   * save.
+   */
+  private static final int MIN_CONTENTION_PERCENT = 10;
+
+  /** Below this margin, top-ups have failed to replace feedback even under spatial reuse. */
+  private static final double MIN_TOPPED_UP_MARGIN = 0.5;
+
+  /** The share at which phones may ask members although they hear heads. */
+  private static final int MIN_SPARSE_CONTENTION_PERCENT = 30;
+
+  /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
+  private static final double SPARE_TOWER_SHARE = 0.5;
+
+  /**
+   * What the radio is to carry.
+   *
+   * @param kbps the allocated bitrate, at least 1
+   * @param topKbps the bitrate of the watched streams' top renditions
+   * @param neededShare the share of the airtime that {@code redundancy} times {@code kbps} takes
+   * @param replayShare the share of the capacity that is reserved for saved video
+   * @param margin the margin from which {@code redundancy} follows
+   * @param needsMembers whether phones that miss are likely to hear no head
+   */
+  record RadioLoad(
+      double kbps,
+      double topKbps,
+      double redundancy,
+      double neededShare,
+      double replayShare,
+      double margin,
+      boolean needsMembers) {}
+
+  /** See {@link Load#supplyRatio}, {@link Load#supplyFactor} and {@link Load#spare}. */
+  record Supply(double ratio, double factor, int contentionPercent) {}
+
+  private SupplyPlanner() {}
+
+  static Supply planSupply(ZoneSchedule zone, RadioLoad load, double towerKbps) {
+    Delivery delivery = zone.delivery();
+    boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
+    // Replays displace the optional frames, so only the tower's symbols can span windows.
+    boolean saturated = load.replayShare >= MIN_SATURATING_SHARE;
+    boolean windowsSupplied = saturated && load.topKbps < SPARE_TOWER_SHARE * towerKbps;
+    // On slower downlinks, further copies of live video would displace saved video.
+    double maxSupplyKbps =
+        saturated && !windowsSupplied ? 0 : Math.min(load.topKbps, SPARE_TOWER_SHARE * towerKbps);
+    return new Supply(
+        (shared && !windowsSupplied) || load.topKbps > LoadPlanner.EFFICIENCY * towerKbps
+            ? Math.min(load.redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
+            : load.redundancy,
+        // Misses on a channel with idle airtime suggest heads that hear too little to recode.
+        Math.max(1, Math.min(1 / zone.controller().margin(), maxSupplyKbps / load.kbps)),
+        getContentionPercent(zone, load, shared));
+  }
+
+  private static int getContentionPercent(ZoneSchedule zone, RadioLoad load, boolean shared) {
+    // A frame outside the turns also destroys frames whose senders do not hear it.
+    double spareShare =
+        Math.max(0, 1 - load.neededShare / (shared ? 1 : zone.delivery().medianShare()));
+    boolean toppedUp = zone.hasSpatialReuse() && load.margin >= MIN_TOPPED_UP_MARGIN;
+    int percent =
+        Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, 10 * (int) (10 * spareShare * spareShare));
+    return load.needsMembers && zone.controller().margin() < MIN_TOPPED_UP_MARGIN
+        ? Math.max(MIN_SPARSE_CONTENTION_PERCENT, percent)
+        : percent;
+  }
+}
