@@ -5,6 +5,7 @@ import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a zone's live video takes, and what follows for its heads.
@@ -19,6 +20,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record Load(
     List<Allocation> allocations,
+    List<Grant> clipGrants,
     double kbps,
     double airtimeDemand,
     double towerDemand,
@@ -39,11 +41,17 @@ public record Load(
     return new Allocation(streamId, 0, Allocation.UNLIMITED_RUN);
   }
 
+  /** Returns the grant of a pushed clip, or null if the zone does not carry it. */
+  public @Nullable Grant findClipGrant(int id) {
+    return clipGrants.stream().filter(grant -> grant.id() == id).findAny().orElse(null);
+  }
+
   static Load readFrom(WireReader reader) {
     return new Load(
         reader.readList(
             Directory.MAX_STREAM_COUNT,
             in -> new Allocation(in.readInt32(), in.readUint8(), in.readUint8())),
+        reader.readList(Demand.MAX_CLIP_COUNT, Grant::readFrom),
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
@@ -63,6 +71,7 @@ public record Load(
                 .writeInt8(allocation.runLength()));
     return spare.writeTo(
         writer
+            .writeList(clipGrants, Grant::writeTo)
             .writeFloat32(kbps)
             .writeFloat32(airtimeDemand)
             .writeFloat32(towerDemand)

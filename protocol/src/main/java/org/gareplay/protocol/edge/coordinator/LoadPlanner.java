@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.coordinator;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.radio.RadioProfile;
@@ -58,6 +59,7 @@ final class LoadPlanner {
       ZoneSchedule previous,
       RadioProfile radio,
       List<Directory.Entry> streams,
+      List<Demand> clips,
       RenditionRates rates,
       int playoutDelayMs,
       double towerKbps,
@@ -120,6 +122,7 @@ final class LoadPlanner {
             / (REPLAY_SPEED * (contentionPercent == 0 ? 1 : 2));
     return new Load(
         live.allocations(),
+        grantClips(clips, replayKbps),
         live.kbps(),
         topKbps / Math.max(1, radioKbps),
         topKbps / Math.max(1, towerKbps),
@@ -130,6 +133,19 @@ final class LoadPlanner {
         (1 - contentionPercent / 200.0)
             * Math.max(roomy || sparse ? MIN_OPTIONAL_MARGIN : 0, previous.controller().margin()),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
+  }
+
+  private static List<Grant> grantClips(List<Demand> clips, double replayKbps) {
+    List<Grant> grants = new ArrayList<>();
+    for (Demand clip : clips) {
+      int rendition = 0;
+      while (rendition < clip.renditionKbps().size() - 1
+          && clip.renditionKbps().get(rendition) > replayKbps) {
+        rendition++;
+      }
+      grants.add(new Grant(clip.id(), rendition, clip.renditionKbps().get(rendition)));
+    }
+    return grants;
   }
 
   private static double getMeanPhoneCount(ZoneSchedule zone) {

@@ -186,6 +186,7 @@ final class VenuePlanner {
             measured,
             radio,
             listWatchedStreams(blocks, directory),
+            ZoneDemands.listClips(reports),
             rates,
             directory.playoutDelayMs(),
             getTowerKbps(measured, reports),
@@ -202,7 +203,17 @@ final class VenuePlanner {
         Collections.emptyList(),
         Delivery.assumeDelivery(false),
         RateController.UNMEASURED,
-        new Load(Collections.emptyList(), 0, 0, 0, 1, 1, 1, 0, SpareAirtime.UNLIMITED));
+        new Load(
+            Collections.emptyList(),
+            Collections.emptyList(),
+            0,
+            0,
+            0,
+            1,
+            1,
+            1,
+            0,
+            SpareAirtime.UNLIMITED));
   }
 
   /**

@@ -169,6 +169,7 @@ public final class ClusterScheduler {
             .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
             .map(session -> session.getStatus().ticket().block())
             .collect(Collectors.toList()),
+        Collections.emptyList(),
         ledger.listSamples(nowUs, sentCounts));
   }
 

@@ -53,6 +53,8 @@ public final class SyntheticVenue implements EdgeHost {
 
   ToDoubleBiFunction<Integer, Integer> heardShare = (listener, sender) -> 1;
 
+  IntFunction<List<Demand>> clips = block -> List.of();
+
   IntPredicate remoteGroups = block -> false;
 
   IntUnaryOperator towerKbps = block -> 100_000;
@@ -166,6 +168,7 @@ public final class SyntheticVenue implements EdgeHost {
                     remoteGroups.test(block),
                     false,
                     List.of(),
+                    clips.apply(block),
                     samples.apply(block)))
         .toList();
   }

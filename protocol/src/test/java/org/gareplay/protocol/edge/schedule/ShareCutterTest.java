@@ -179,6 +179,7 @@ class ShareCutterTest {
             planned.controller(),
             new Load(
                 planned.load().allocations(),
+                List.of(),
                 4000,
                 0.2,
                 0.1,
@@ -207,6 +208,7 @@ class ShareCutterTest {
             planned.controller(),
             new Load(
                 planned.load().allocations(),
+                List.of(),
                 4000,
                 airtimeDemand,
                 0.1,
