@@ -49,5 +49,6 @@ A viewer of a fan's camera had the main camera 4.6 s after the sender's reload, 
 - An accepted upload is decoded twice, and an invalid one is checked twice, because a killed decoder looks like a bad file and a refusal deletes it.
 - A pending upload has only its preview, and keeps its original with all metadata on the replicas and in backups until the decision.
 - An approval takes seconds instead of milliseconds.
-- A reduced recording is encoded twice, and the browser may drop pictures for up to 0.25 s unnoticed. The page checks what it drew and the result's length, but not each encoded picture.
+- A reduced recording is encoded twice. The page at first checked only gaps of 0.25 s in what it drew and the length, and so lost single pictures unnoticed, even on an idle machine.
+  It now compares three counts: pictures decoded from the source, drawn, and decoded from the result at eight times real time. Any difference sends the original, so a slow phone or a 60 Hz recording is reduced less often.
 - Upload pieces share the replicas' links and disks with live video, at most two of 1 MiB per replica at a time.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shares recordings with an origin that keeps one upload. */
 class UploadPageTest extends PageFixture {
@@ -258,6 +259,38 @@ class UploadPageTest extends PageFixture {
         .isBetween(2700, 3500);
     Assertions.assertThat(runFfmpeg("-i " + reduced + " -af volumedetect -f null -"))
         .containsPattern("mean_volume: -2[0-4]");
+    Assertions.assertThat(runFfmpeg("-i " + reduced + " -vf showinfo -f null -"))
+        .containsPattern("n: +74 pts")
+        .doesNotContainPattern("n: +75 pts");
+  }
+
+  /** The script makes the browser lose the 31st picture. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        const prototype = HTMLVideoElement.prototype;
+        const request = prototype.requestVideoFrameCallback;
+        prototype.requestVideoFrameCallback = function (callback) {
+          return request.call(this, ++count === 31 ? () => request.call(this, callback) : callback);
+        };
+        """,
+        """
+        const prototype = CanvasRenderingContext2D.prototype;
+        const draw = prototype.drawImage;
+        prototype.drawImage = function (...parameters) {
+          if (++count !== 31) draw.apply(this, parameters);
+        };
+        """
+      })
+  void sendsTheOriginalIfOnePictureIsNotPresentedOrNotRecorded(String script) throws Exception {
+    Path source = createLargeVideo("lost-" + script.length() + ".mp4", "aac");
+    page.evaluate("() => { let count = 0; " + script + " }");
+
+    page.setInputFiles("#share-file", source);
+
+    assertThat(page.locator("#share-status")).containsText(SENT);
+    Assertions.assertThat((long) stored.size()).isEqualTo(Files.size(source));
   }
 
   @Test

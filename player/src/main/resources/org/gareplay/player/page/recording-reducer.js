@@ -4,8 +4,10 @@ const MAX_SHORT_SIDE_PIXELS = 720;
 const BITRATES = { videoBitsPerSecond: 2_000_000, audioBitsPerSecond: 96_000 };
 /** Below this, the smaller file would not repay the time and the quality. */
 const MIN_SOURCE_BITS_PER_SECOND = 4_500_000;
-/** A longer gap between two pictures means that some were skipped. */
-const MAX_FRAME_GAP_S = 0.25;
+/** A stopped recorder discards the pictures that its encoder has not finished. */
+const ENCODER_DRAIN_MS = 200;
+/** The result is decoded at this multiple of real time to count its pictures. */
+const VERIFICATION_RATE = 8;
 const MAX_DURATION_ERROR_S = 0.5;
 const EVENT_TIMEOUT_MS = 5000;
 
@@ -33,11 +35,10 @@ async function useVideo(blob, signal, action) {
   }
 }
 
-/** A recorder's file declares no duration until a player has reached its end. */
-async function measureDurationS(video, signal) {
-  video.currentTime = Number.MAX_SAFE_INTEGER;
-  await waitForEvent(video, 'seeked', signal);
-  return video.duration;
+/** Resolves to the number of pictures that the browser decoded, whether or not it presented them. */
+async function playToEnd(video, durationS, signal) {
+  await Promise.all([waitForEvent(video, 'ended', signal, 1000 * durationS + EVENT_TIMEOUT_MS), video.play()]);
+  return video.getVideoPlaybackQuality().totalVideoFrames;
 }
 
 function createCanvas({ videoWidth, videoHeight }) {
@@ -46,30 +47,41 @@ function createCanvas({ videoWidth, videoHeight }) {
   return Object.assign(document.createElement('canvas'), { width: scaleSide(videoWidth), height: scaleSide(videoHeight) });
 }
 
-/** Plays the video once into a recorder. Rejects if any part of it was not drawn. */
+/** Plays the video once into a recorder, and resolves to { blob, frameCount }. Rejects unless each picture was drawn once. */
 async function recordPlayback(video, audioTrack, signal, onProgress) {
   const canvas = createCanvas(video);
   const recorder = new MediaRecorder(new MediaStream([...canvas.captureStream().getTracks(), audioTrack]), BITRATES);
   const recorded = new Promise((resolve, reject) => Object.assign(recorder, { ondataavailable: ({ data }) => resolve(data), onerror: reject }));
-  const durationS = video.duration;
-  let drawnS = 0;
+  let drawnCount = 0;
+  const drawFrame = () => {
+    canvas.getContext('2d').drawImage(video, 0, 0, canvas.width, canvas.height);
+    drawnCount++;
+  };
   const drawFrames = (onSkip) =>
-    video.requestVideoFrameCallback((nowMs, { mediaTime }) => {
-      if (mediaTime - drawnS > MAX_FRAME_GAP_S) return onSkip(new Error(`no picture from ${drawnS} to ${mediaTime} s`));
-      drawnS = mediaTime;
-      canvas.getContext('2d').drawImage(video, 0, 0, canvas.width, canvas.height);
-      onProgress(drawnS / durationS);
+    video.requestVideoFrameCallback((nowMs, { mediaTime, presentedFrames }) => {
+      if (presentedFrames > drawnCount + 1) return onSkip(new Error(`picture ${drawnCount + 1} was not drawn`));
+      if (presentedFrames > drawnCount) drawFrame();
+      onProgress(mediaTime / video.duration);
       return drawFrames(onSkip);
     });
   try {
     recorder.start();
-    const ended = waitForEvent(video, 'ended', signal, 1000 * durationS + EVENT_TIMEOUT_MS);
-    await Promise.race([Promise.all([video.play(), ended]), new Promise((resolve, reject) => drawFrames(reject)), recorded]);
+    drawFrame();
+    const frameCount = await Promise.race([playToEnd(video, video.duration, signal), new Promise((resolve, reject) => drawFrames(reject)), recorded]);
+    await new Promise((resolve) => setTimeout(resolve, ENCODER_DRAIN_MS));
+    if (drawnCount !== frameCount) throw new Error(`${drawnCount} of ${frameCount} pictures were drawn`);
   } finally {
     recorder.stop();
   }
-  if (durationS - drawnS > MAX_FRAME_GAP_S) throw new Error(`no picture after ${drawnS} of ${durationS} s`);
-  return recorded;
+  return { blob: await recorded, frameCount: drawnCount };
+}
+
+/** Returns whether result has the source's duration and pictures. A recorder drops pictures without an event. */
+async function isComplete(result, durationS, frameCount, signal) {
+  result.playbackRate = VERIFICATION_RATE;
+  const recordedCount = await playToEnd(result, durationS, signal);
+  // A recorder's file declares no duration until a player has reached its end.
+  return recordedCount === frameCount && Math.abs(result.duration - durationS) < MAX_DURATION_ERROR_S;
 }
 
 async function reduceVideo(video, file, maxDurationS, signal, onProgress) {
@@ -77,9 +89,8 @@ async function reduceVideo(video, file, maxDurationS, signal, onProgress) {
   // A browser hides a sound track that it cannot decode, so a file without one is sent as it is.
   const [audioTrack] = video.captureStream().getAudioTracks();
   if (!audioTrack || video.videoWidth === 0 || durationS > maxDurationS - MAX_DURATION_ERROR_S || (8 * file.size) / durationS < MIN_SOURCE_BITS_PER_SECOND) return file;
-  const reduced = await recordPlayback(video, audioTrack, signal, onProgress);
-  const reducedS = await useVideo(reduced, signal, (result) => measureDurationS(result, signal));
-  return Math.abs(reducedS - durationS) < MAX_DURATION_ERROR_S && reduced.size < file.size ? reduced : file;
+  const { blob, frameCount } = await recordPlayback(video, audioTrack, signal, onProgress);
+  return blob.size < file.size && (await useVideo(blob, signal, (result) => isComplete(result, durationS, frameCount, signal))) ? blob : file;
 }
 
 /**
