@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PlayoutChecker implements HistoryAnalyser {
   private final Consumer<Violation> sink;
   private final PhoneSegmentJoiner joiner;
-  private final IsolatedViewerFilter joinerInput;
+  private final Consumer<HistoryEvent> joinerInput;
   private final Map<Integer, Map<String, Played>> latestOutcomesByPhone = new HashMap<>();
   private final Map<Integer, String> streamByPhone = new HashMap<>();
   private final Map<SegmentKey, Long> deadlinesUs = new HashMap<>();
@@ -41,7 +41,7 @@ final class PlayoutChecker implements HistoryAnalyser {
   PlayoutChecker(Consumer<Violation> sink) {
     this.sink = sink;
     this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists);
-    this.joinerInput = new IsolatedViewerFilter(joiner);
+    this.joinerInput = new UninformedClusterFilter(new IsolatedViewerFilter(joiner));
   }
 
   @Override

@@ -32,7 +32,11 @@ public final class PhoneFaults implements Consumer<HistoryEvent> {
 
   /** Returns whether the phone receives nothing from either the radio or the tower. */
   public boolean isIsolated(int phone) {
-    return getEffects(phone).contains("radio_rx") && getEffects(phone).contains("tower");
+    return getEffects(phone).contains("radio_rx") && isCutFromTower(phone);
+  }
+
+  public boolean isCutFromTower(int phone) {
+    return getEffects(phone).contains("tower");
   }
 
   public boolean isUnaffectedSince(int phone, long timeUs) {

@@ -6,6 +6,7 @@ import static org.gareplay.emulator.history.TestHistory.createHash;
 import static org.gareplay.emulator.history.TestHistory.createKeyHash;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
@@ -424,10 +425,34 @@ class HistoryCheckerTest {
     assertBroken(Promise.PLAYOUT, "phone 1 gave no outcome for segment 5");
   }
 
+  /** The captures of segments 0 to 2 start at 0, 2,000 and 4,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"2, 3000, 2", "2, 5000, 0", "1, 5000, 6"})
+  void clusterWithoutAnyTowerLinkSinceItsStartOwesOutcomesFromItsFirstLink(
+      int cutCount, long restoredAtMs, int expectedCount) {
+    history.removeEvents(Played.class);
+    cutTowerLinks(IntStream.range(0, cutCount).boxed().toList(), 50, restoredAtMs);
+    assertThat(findViolations()).hasSize(expectedCount);
+  }
+
+  @Test
+  void clusterWithoutAnyTowerLinkOwesOutcomesAfterTheFirstOfAnyMember() {
+    cutTowerLinks(List.of(0, 1), 0, 59_000);
+    history.removePlayed(1, 0).removePlayed(1, 1).removePlayed(1, 2);
+    assertBroken(Promise.PLAYOUT, "phone 1 gave no outcome for segment 2");
+  }
+
   @Test
   void runWithoutFaultsThatPublishesNothingBreaksPlayout() {
     history.removeEvents(Played.class).removeEvents(Published.class);
     assertBroken(Promise.PLAYOUT, "no scored segment was published");
+  }
+
+  private void cutTowerLinks(List<Integer> phones, long fromMs, long untilMs) {
+    List<String> links = List.of("tower");
+    history
+        .addEvent(new HistoryEvent.Fault(1000 * fromMs, "cut", false, phones, List.of(), links))
+        .addEvent(new HistoryEvent.Fault(1000 * untilMs, "cut", true, phones, List.of(), links));
   }
 
   private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {
