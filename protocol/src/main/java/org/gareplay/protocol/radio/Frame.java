@@ -19,7 +19,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record Frame(
     int senderId, int block, boolean fromHead, int powerDbm, int clockUs, int tag, FrameBody body) {
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
   private static final int HEADER_BYTES = 13;
   private static final int CHECKSUM_BYTES = 4;
   private static final int TAG_PATTERN = 0x01010101;

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FrameTest {
   private static final String HEADER_FIELDS = "00000102 0003 fb 0a0b0c0d";
   private static final byte[] GOLDEN_FRAME =
-      Hex.decode("04 87" + HEADER_FIELDS + "0001 0000000000000009 a0dee0c1");
+      Hex.decode("05 87" + HEADER_FIELDS + "0001 0000000000000009 3bad0a15");
 
   static Stream<Arguments> listBodies() {
     return Stream.of(
@@ -69,7 +69,7 @@ class FrameTest {
   @MethodSource("listBodies")
   void shouldMatchGoldenBytesAndIgnoreAppendedFields(
       FrameBody body, String typeHex, String bodyHex) {
-    String hex = "04" + typeHex + HEADER_FIELDS + bodyHex;
+    String hex = "05" + typeHex + HEADER_FIELDS + bodyHex;
     Frame frame = createFrame(false, body);
 
     assertThat(frame.toBytes()).isEqualTo(encodeHex(hex));
@@ -90,7 +90,7 @@ class FrameTest {
   @Test
   void shouldCarryTagInChecksum() {
     Frame frame = new Frame(0x102, 3, true, -5, 0x0a0b0c0d, 0x81, new FrameBody.Offer(List.of(9L)));
-    byte[] bytes = Hex.decode("04 87" + HEADER_FIELDS + "0001 0000000000000009 215f6140");
+    byte[] bytes = Hex.decode("05 87" + HEADER_FIELDS + "0001 0000000000000009 ba2c8b94");
 
     assertThat(frame.toBytes()).isEqualTo(bytes);
     assertThat(Frame.parseFrame(bytes)).isEqualTo(frame);
@@ -98,7 +98,7 @@ class FrameTest {
 
   @Test
   void shouldCarrySymbolUpToChecksum() {
-    byte[] bytes = encodeHex("04 81" + HEADER_FIELDS + "0000000000000009 0203");
+    byte[] bytes = encodeHex("05 81" + HEADER_FIELDS + "0000000000000009 0203");
     FrameBody.Data parsed = (FrameBody.Data) Frame.parseFrame(bytes).body();
 
     assertThat(createFrame(true, new FrameBody.Data(9, new byte[] {1, 2, 3, 4}, 1, 2)).toBytes())
@@ -110,7 +110,7 @@ class FrameTest {
   @Test
   void shouldCarryRecordUnchanged() {
     SignedRecord record = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
-    byte[] bytes = encodeHex("04 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
+    byte[] bytes = encodeHex("05 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
 
     assertThat(createFrame(false, new FrameBody.RecordCopy(record)).toBytes()).isEqualTo(bytes);
     assertThat(((FrameBody.RecordCopy) Frame.parseFrame(bytes).body()).record().getBytes())
@@ -147,8 +147,8 @@ class FrameTest {
   @Test
   void phoneShouldCountAndIgnoreUnknownVersionAndType() {
     TestPhone phone = new TestNetwork().addMember();
-    phone.receiveBytes(encodeHex("03 06" + HEADER_FIELDS + "0007 8001"));
-    phone.receiveBytes(encodeHex("04 7f" + HEADER_FIELDS));
+    phone.receiveBytes(encodeHex("04 06" + HEADER_FIELDS + "0007 8001"));
+    phone.receiveBytes(encodeHex("05 7f" + HEADER_FIELDS));
     phone.receiveBytes(new byte[0]);
 
     assertThat(phone.getStatus().counters())

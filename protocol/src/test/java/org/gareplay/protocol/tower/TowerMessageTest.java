@@ -31,7 +31,7 @@ class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final KeyGrant.Sealed GRANT = new KeyGrant.Sealed("ab".repeat(48));
   private static final String STATUS_HEX =
-      "02 04 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
+      "02 05 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
           + "06 0000000000000007 00000008 ffffffff 00000000000a 000000000000000b 000c"
           + "1c52 1964 0000004e 0003 090100 0001e240 ";
 
@@ -86,7 +86,7 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.TimeReply(1, 2, FeedState.STALE),
             "01 0000000000000001 0000000000000002 02"),
-        arguments(new DownlinkMessage.TicketRejected(4, true), "02 04 01"),
+        arguments(new DownlinkMessage.TicketRejected(5, true), "02 05 01"),
         arguments(new DownlinkMessage.KeyDelivery(GRANT), "28" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Dismissal(), "03"),
         arguments(new DownlinkMessage.ProbeRequest(), "1f"),
