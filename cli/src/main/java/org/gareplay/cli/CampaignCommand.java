@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.gareplay.emulator.campaign.Campaign;
+import org.gareplay.emulator.campaign.Family;
 import org.gareplay.emulator.campaign.ScenarioGenerator;
 import org.gareplay.emulator.campaign.SeedResult;
 import org.gareplay.emulator.experiment.ParallelJobs;
@@ -27,6 +28,12 @@ final class CampaignCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private BatchOptions options;
 
+  @Option(
+      names = "--family",
+      paramLabel = "NAME",
+      description = "envelope (default), or goal: several cameras and a goal's replays.")
+  private Family family = Family.ENVELOPE;
+
   // Off by default because it costs one run per event; use it to diagnose a seed. See
   // journal/fault-campaign.md.
   @Option(
@@ -42,7 +49,7 @@ final class CampaignCommand implements Callable<Integer> {
   @Option(
       names = "--segment-ms",
       paramLabel = "MS",
-      description = "Fixes the segment duration (default: 200 or 2000, by seed).")
+      description = "Fixes the segment duration (default: 200 or 2000, by seed and family).")
   private @Nullable Integer segmentMs;
 
   @Option(
@@ -59,7 +66,7 @@ final class CampaignCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
     if (summarize) {
-      List<SeedResult> results = Campaign.readResults(options.getOutputDirectory());
+      List<SeedResult> results = Campaign.readResults(options.getOutputDirectory(), family);
       results.forEach(result -> output.println(result.formatLine()));
       return printTotals(output, results);
     }
@@ -77,7 +84,7 @@ final class CampaignCommand implements Callable<Integer> {
         new Campaign(
             options.createRunner(),
             options.getOutputDirectory(),
-            new ScenarioGenerator.Options(oneRendition, segmentMs),
+            new ScenarioGenerator.Options(family, oneRendition, segmentMs),
             shrink);
     List<Long> seeds = options.getSeeds().isEmpty() ? DEFAULT_SEEDS : options.getSeeds();
     if (scenarioOnly) {

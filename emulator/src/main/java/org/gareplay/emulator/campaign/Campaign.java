@@ -21,7 +21,7 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 
 /**
- * Runs generated scenarios of the operating envelope.
+ * Runs the generated scenarios of one {@link Family}.
  *
  * @param shrink whether a failing seed also gets a minimal scenario, in {@code seed-N/shrunk}
  */
@@ -71,7 +71,7 @@ public record Campaign(
    * Judges every {@code seed-N} directory at any depth below {@code root}, whichever machine or
    * build ran it. A seed without a report counts as an exception.
    */
-  public static List<SeedResult> readResults(Path root) throws IOException {
+  public static List<SeedResult> readResults(Path root, Family family) throws IOException {
     List<Path> directories;
     try (Stream<Path> paths = Files.walk(root.toRealPath())) {
       directories =
@@ -82,7 +82,7 @@ public record Campaign(
     }
     Map<Long, SeedResult> results = new TreeMap<>();
     for (Path directory : directories) {
-      SeedResult result = readResult(directory);
+      SeedResult result = readResult(directory, family);
       if (results.put(result.seed(), result) != null) {
         throw new IllegalArgumentException(
             directory + ": seed " + result.seed() + " occurs twice below " + root);
@@ -94,10 +94,10 @@ public record Campaign(
     return List.copyOf(results.values());
   }
 
-  private static SeedResult readResult(Path directory) throws IOException {
+  private static SeedResult readResult(Path directory, Family family) throws IOException {
     Scenario scenario = ScenarioParser.readFile(directory.resolve(SCENARIO_FILE_NAME), List.of());
     if (Files.exists(directory.resolve(Report.FILE_NAME))) {
-      return SeedResult.ofReport(scenario, Report.readFile(directory));
+      return SeedResult.ofReport(scenario, Report.readFile(directory), family);
     }
     Path exceptionFile = directory.resolve(EXCEPTION_FILE_NAME);
     return SeedResult.ofException(
@@ -131,7 +131,8 @@ public record Campaign(
   private SeedResult runScenario(Scenario scenario, Path directory) throws IOException {
     writeScenario(scenario, directory);
     try {
-      return SeedResult.ofReport(scenario, runner.runScenario(scenario, directory));
+      return SeedResult.ofReport(
+          scenario, runner.runScenario(scenario, directory), options.family());
     } catch (UncheckedIOException e) {
       throw e;
     } catch (RuntimeException | AssertionError e) {

@@ -18,7 +18,11 @@ public enum Failure {
   /** A captured segment was never published. */
   UNPUBLISHED,
   /** Load in the last second, when nothing is left to deliver, reveals a self-sustaining loop. */
-  IDLE_LOAD;
+  IDLE_LOAD,
+  /** {@code motion_share} over the whole run is below the family's bound. */
+  FROZEN,
+  /** {@code clip_start_p95_ms} is above the family's bound. */
+  LATE_REPLAY;
 
   boolean preventsHolding() {
     return compareTo(UNSERVED) <= 0;

@@ -22,7 +22,7 @@ public final class ScenarioGenerator {
   static final int QUIET_START_S = 22;
 
   /** Leaves more than the 30 s after which the durability checker judges a request. */
-  private static final int DURATION_S = QUIET_START_S + 32;
+  static final int DURATION_S = QUIET_START_S + 32;
 
   /** The size of a still picture, relative to the nominal bitrate. */
   private static final double QUIET_SCENE_SIZE_FACTOR = 0.05;
@@ -31,13 +31,13 @@ public final class ScenarioGenerator {
   private static final int BLOCKS_PER_FOREIGN_TRANSMITTER = 34;
 
   /**
-   * Narrows the envelope without changing a seed's other properties.
+   * Selects a family, and narrows it without changing a seed's other properties.
    *
    * @param oneRendition whether streams and clips have only the top rendition
    * @param segmentMs the duration of all segments, or null to draw it
    */
-  public record Options(boolean oneRendition, @Nullable Integer segmentMs) {
-    public static final Options WHOLE_ENVELOPE = new Options(false, null);
+  public record Options(Family family, boolean oneRendition, @Nullable Integer segmentMs) {
+    public static final Options WHOLE_ENVELOPE = new Options(Family.ENVELOPE, false, null);
   }
 
   private final Draws draws;
@@ -51,6 +51,13 @@ public final class ScenarioGenerator {
   }
 
   public static Scenario generateScenario(long seed, Options options) {
+    return switch (options.family()) {
+      case ENVELOPE -> generateEnvelopeScenario(seed, options);
+      case GOAL -> GoalGenerator.generateScenario(seed, options);
+    };
+  }
+
+  private static Scenario generateEnvelopeScenario(long seed, Options options) {
     ScenarioGenerator generator = new ScenarioGenerator(seed, options);
     generator.document.set("layout", LayoutGenerator.generateLayout(generator.draws, seed));
     generator.addRadio();
@@ -113,11 +120,12 @@ public final class ScenarioGenerator {
         .putObject("origin")
         .put("replicas", draws.drawChoice(List.of(1, 3, 3, 3, 3)))
         .put("fsync_ms", draws.drawInt(1, 20));
-    int minSectorCount = (blockCount + MAX_BLOCKS_PER_SECTOR - 1) / MAX_BLOCKS_PER_SECTOR;
     ObjectNode tower =
         document
             .putObject("tower")
-            .put("sectors", Math.min(blockCount, minSectorCount + draws.drawInt(0, 1)))
+            .put(
+                "sectors",
+                Math.min(blockCount, getMinSectorCount(blockCount) + draws.drawInt(0, 1)))
             .put("edges_per_sector", draws.drawChoice(List.of(2, 2, 3)))
             .put("stall_gap_s", draws.drawInt(20, 120));
     draws.putRange(tower, "stall_ms", 0, 1000);
@@ -131,10 +139,12 @@ public final class ScenarioGenerator {
         .put("downloader_limit_factor", draws.drawProperty(0.7, 1.3));
   }
 
-  /** The second stream has viewers only while a {@code subscribe} event lasts. */
-  private void addContent() {
-    int drawnSegmentMs = draws.drawChoice(List.of(200, 2000));
-    int segmentMs = Objects.requireNonNullElse(options.segmentMs(), drawnSegmentMs);
+  static int getMinSectorCount(int blockCount) {
+    return (blockCount + MAX_BLOCKS_PER_SECTOR - 1) / MAX_BLOCKS_PER_SECTOR;
+  }
+
+  /** Draws the keys that streams and uploads share. */
+  static ObjectNode drawFormat(Draws draws, int segmentMs, Options options) {
     int gopMs = Math.max(1, draws.drawChoice(List.of(1000, 2000)) / segmentMs) * segmentMs;
     List<Double> ladder =
         draws.drawChoice(List.of(List.of(3.2, 2.4, 1.6, 0.8, 0.4), List.of(2.4, 1.2, 0.4)));
@@ -143,6 +153,14 @@ public final class ScenarioGenerator {
     if (!options.oneRendition()) {
       ladder.forEach(format.putArray("renditions_mbps")::add);
     }
+    return format;
+  }
+
+  /** The second stream has viewers only while a {@code subscribe} event lasts. */
+  private void addContent() {
+    int drawnSegmentMs = draws.drawChoice(List.of(200, 2000));
+    int segmentMs = Objects.requireNonNullElse(options.segmentMs(), drawnSegmentMs);
+    ObjectNode format = drawFormat(draws, segmentMs, options);
     ArrayNode streams = document.putArray("streams");
     streams
         .addObject()

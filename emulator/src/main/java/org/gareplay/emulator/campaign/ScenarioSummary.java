@@ -54,6 +54,7 @@ final class ScenarioSummary {
     values.put("delay_ms", formatRange(scenario.tower().delayMs()));
     values.put("limit_factor", scenario.declared().downloaderLimitFactor());
     values.put("segment_ms", scenario.streams().get(0).encoding().segmentMs());
+    values.put("streams", scenario.streams().size());
     values.put("clips", scenario.clips().size());
     values.put(
         "faults",

@@ -31,7 +31,16 @@ public record SeedResult(
   private static final Map<String, Double> IDLE_LIMITS_BY_SERIES =
       new TreeMap<>(Map.of("tower_downlink_mbps", 1.0, "airtime_share", 0.1));
   private static final List<String> FIGURE_KEYS =
-      List.of("played_mbps", "tower_copies", "failover_max_ms", "false_takeovers", "wall_s");
+      List.of(
+          "played_mbps",
+          "motion_share",
+          "clip_mbps",
+          "clip_start_p95_ms",
+          "tower_peak_mbps",
+          "tower_copies",
+          "failover_max_ms",
+          "false_takeovers",
+          "wall_s");
 
   private static final List<String> TOTAL_POINTERS =
       List.of(
@@ -43,7 +52,7 @@ public record SeedResult(
           "/false_takeovers",
           "/wall_s");
 
-  static SeedResult ofReport(Scenario scenario, Report report) {
+  static SeedResult ofReport(Scenario scenario, Report report, Family family) {
     Map<Failure, String> failures = new EnumMap<>(Failure.class);
     for (Promise promise : Promise.values()) {
       report.formatViolations().stream()
@@ -77,6 +86,9 @@ public record SeedResult(
                 name + " is " + lastValue + " after the last deadline, expected <= " + limit);
           }
         });
+    family.requirements.forEach(
+        (failure, requirement) ->
+            requirement.findFailure(report).ifPresent(message -> failures.put(failure, message)));
     String figures =
         FIGURE_KEYS.stream()
             .map(key -> key + "=" + report.formatFigure(key))

@@ -2,6 +2,7 @@ package org.gareplay.emulator.experiment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gareplay.emulator.check.Promise;
@@ -34,19 +35,22 @@ public record Requirement(String key, String operator, double bound) {
           .limit(1)
           .forEach(failures::add);
     }
-    for (Requirement requirement : requirements) {
-      if (!requirement.isMetBy(report)) {
-        failures.add(
-            requirement.key
-                + " is "
-                + report.formatFigure(requirement.key)
-                + ", expected "
-                + requirement.operator
-                + " "
-                + JsonField.formatNumber(requirement.bound));
-      }
-    }
+    requirements.forEach(requirement -> requirement.findFailure(report).ifPresent(failures::add));
     return failures;
+  }
+
+  /** Returns a message if {@code report} does not meet this requirement. */
+  public Optional<String> findFailure(Report report) {
+    return isMetBy(report)
+        ? Optional.empty()
+        : Optional.of(
+            key
+                + " is "
+                + report.formatFigure(key)
+                + ", expected "
+                + operator
+                + " "
+                + JsonField.formatNumber(bound));
   }
 
   /** A null figure meets no requirement. */

@@ -46,7 +46,7 @@ class CampaignTest {
     interrupted.runSeed(3);
     interrupted.writeSeed(3);
 
-    List<SeedResult> results = Campaign.readResults(directory);
+    List<SeedResult> results = Campaign.readResults(directory, Family.ENVELOPE);
 
     assertThat(results.get(1)).isEqualTo(collapsed);
     assertThat(SeedResult.formatTotals(results))
@@ -54,7 +54,7 @@ class CampaignTest {
         .containsPattern("exception +1  3")
         .containsPattern("collapse +1  2");
     createCampaign("c", PASSING_REPORT).runSeed(1);
-    assertThatThrownBy(() -> Campaign.readResults(directory))
+    assertThatThrownBy(() -> Campaign.readResults(directory, Family.ENVELOPE))
         .hasMessageContaining("seed 1 occurs twice");
   }
 
@@ -86,6 +86,31 @@ class CampaignTest {
         .containsPattern(expectedFailure.getName() + " +1  1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0.998, 2000, ''",
+    "0.997, 2000, frozen",
+    "1, 2001, late_replay",
+    "1, null, late_replay"
+  })
+  void goalFamilyAlsoBoundsMotionAndTheStartOfReplays(
+      double motionShare, String clipStartMs, String expectedFailures) throws IOException {
+    runWithReport(
+        PASSING_REPORT.replace(
+            "{",
+            "{\"motion_share\": "
+                + motionShare
+                + ", \"clip_start_p95_ms\": "
+                + clipStartMs
+                + ", "));
+
+    SeedResult result = Campaign.readResults(directory, Family.GOAL).get(0);
+
+    assertThat(result.holds()).isTrue();
+    assertThat(String.join(",", result.failures().keySet().stream().map(Failure::getName).toList()))
+        .isEqualTo(expectedFailures);
+  }
+
   @Test
   void seedThatThrowsKeepsItsScenario() throws IOException {
     ScenarioRunner runner =
@@ -98,7 +123,7 @@ class CampaignTest {
     assertThat(result.holds()).isFalse();
     assertThat(result.failures().get(Failure.EXCEPTION))
         .startsWith("java.lang.AssertionError: overflow");
-    assertThat(Campaign.readResults(directory)).containsExactly(result);
+    assertThat(Campaign.readResults(directory, Family.ENVELOPE)).containsExactly(result);
     assertThat(ScenarioParser.readFile(directory.resolve("seed-7/scenario.json"), List.of()).json())
         .isEqualTo(ScenarioGenerator.generateScenario(7, WHOLE_ENVELOPE).json());
   }

@@ -124,7 +124,7 @@ class ScenarioGeneratorTest {
     for (Scenario scenario : SCENARIOS.subList(0, 20)) {
       Scenario narrowed =
           ScenarioGenerator.generateScenario(
-              scenario.seed(), new ScenarioGenerator.Options(true, 2000));
+              scenario.seed(), new ScenarioGenerator.Options(Family.ENVELOPE, true, 2000));
       assertThat(scenario.streams().get(0).encoding().lowerMbps()).endsWith(0.4);
       assertThat(narrowed.streams().get(0).encoding()).isEqualTo(Encoding.DEFAULT);
       assertThat(narrowed.events()).isEqualTo(scenario.events());
