@@ -31,6 +31,11 @@ final class ProgramStreamDemuxer implements Demuxer {
   /** A track has been replaced if one that began after its last packet has lasted so long. */
   private static final long MAX_UNSELECTED_US = 1_000_000;
 
+  /** Ends the wait for a new track whose timestamps do not advance. */
+  private static final long MAX_HELD_US = 2 * MAX_UNSELECTED_US;
+
+  private static final int MAX_HELD_BYTES = 32 << 20;
+
   /** Video without a recognised entry point in so many packets is left to ffmpeg's probe. */
   private static final int MAX_UNRECOGNISED_PACKET_COUNT = 4096;
 
@@ -56,9 +61,20 @@ final class ProgramStreamDemuxer implements Demuxer {
     }
   }
 
+  private record HeldPacket(Stream stream, Packet packet, boolean selected) {}
+
   private final Input input;
   private final List<Stream> streams = new ArrayList<>();
   private final Map<Integer, Integer> declaredTypesById = new HashMap<>();
+
+  /**
+   * The packets since a new track began, until it proves to be a replacement or a further track.
+   * The other medium waits too, so that the order of the multiplex stays.
+   */
+  private final List<HeldPacket> held = new ArrayList<>();
+
+  private long heldByteCount;
+  private long heldClockUs;
   private int audioBound = Integer.MAX_VALUE;
   private long packetNumber;
   private long clockUs;
@@ -79,11 +95,20 @@ final class ProgramStreamDemuxer implements Demuxer {
 
   @Override
   public void readPackets(DataInputStream stream, PacketSink sink) throws IOException {
+    try {
+      readPacks(stream, sink);
+    } finally {
+      completeReplacements(sink);
+    }
+  }
+
+  private void readPacks(DataInputStream stream, PacketSink sink) throws IOException {
     int startCode = -1;
     while (true) {
       startCode = startCode << 8 | stream.readUnsignedByte();
       int streamId = startCode >> 8 == 1 ? startCode & 0xff : 0;
       if (streamId == END_CODE) {
+        completeReplacements(sink);
         streams.clear();
       } else if (streamId == PACK) {
         readClock(stream);
@@ -199,8 +224,9 @@ final class ProgramStreamDemuxer implements Demuxer {
     int type = stream.codec == null ? declaredType : stream.codec.getStreamType();
     boolean awaited =
         type == 0 && stream.video && stream.packetCount < MAX_UNRECOGNISED_PACKET_COUNT;
-    if (isSelected(stream) && !awaited) {
-      sink.addPacket(
+    if (!awaited) {
+      holdPacket(
+          stream,
           new Packet(
               new Track(stream.video, id, type + " " + stream.spliceNumber),
               new byte[] {(byte) type, (byte) (id < SUBSTREAM ? id : PRIVATE_STREAM)},
@@ -210,6 +236,55 @@ final class ProgramStreamDemuxer implements Demuxer {
               header.presentationUs(),
               found != null));
     }
+    if (!mayReplaceSelection()) {
+      releasePackets(sink);
+    } else if (heldByteCount > MAX_HELD_BYTES
+        || (!held.isEmpty() && Math.abs(clockUs - heldClockUs) > MAX_HELD_US)) {
+      completeReplacements(sink);
+    }
+  }
+
+  private void holdPacket(Stream stream, Packet packet) {
+    heldClockUs = held.isEmpty() ? clockUs : heldClockUs;
+    held.add(new HeldPacket(stream, packet, isSelected(stream)));
+    heldByteCount += packet.bytes().length;
+  }
+
+  private void releasePackets(PacketSink sink) throws IOException {
+    List<HeldPacket> released = List.copyOf(held);
+    held.clear();
+    heldByteCount = 0;
+    for (HeldPacket entry : released) {
+      if (entry.selected() || isSelected(entry.stream())) {
+        sink.addPacket(entry.packet());
+      }
+    }
+  }
+
+  /** Ends the wait: no selected track has continued since its successor began. */
+  private void completeReplacements(PacketSink sink) throws IOException {
+    List.copyOf(streams).forEach(this::removePredecessors);
+    releasePackets(sink);
+  }
+
+  private boolean mayReplaceSelection() {
+    for (Stream earlier : streams) {
+      if (streams.stream().anyMatch(later -> isSuccessor(later, earlier)) && isSelected(earlier)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void removePredecessors(Stream stream) {
+    streams.removeIf(other -> isSuccessor(stream, other));
+  }
+
+  /** An audio track that the operator has selected by its number keeps that number. */
+  private boolean isSuccessor(Stream later, Stream earlier) {
+    return later.video == earlier.video
+        && earlier.lastPacketNumber < later.firstPacketNumber
+        && (later.video || !input.selectsAudioTrack());
   }
 
   /** Returns whether a decoder can start with the first byte of the packet's payload. */
@@ -239,10 +314,8 @@ final class ProgramStreamDemuxer implements Demuxer {
     long timestampUs = header.decodingUs();
     stream.startUs = stream.startUs == DecoderLog.NO_TIMESTAMP ? timestampUs : stream.startUs;
     if (timestampUs != DecoderLog.NO_TIMESTAMP
-        && timestampUs - stream.startUs > MAX_UNSELECTED_US
-        && !input.selectsAudioTrack()) {
-      streams.removeIf(
-          other -> other.video == video && other.lastPacketNumber < stream.firstPacketNumber);
+        && timestampUs - stream.startUs > MAX_UNSELECTED_US) {
+      removePredecessors(stream);
     }
     return stream;
   }
