@@ -70,6 +70,13 @@ final class AudioAligner {
   private long extraTimeoutUs;
   private long writtenBytes;
   private boolean started;
+
+  /**
+   * Whether the next block is the first of a track that was announced while silence led the video
+   * by {@link #LOOKAHEAD_US}. If it overlaps that silence, it is delayed like spliced audio.
+   */
+  private boolean announcedLate;
+
   private long discardedBytes;
   private long longestDiscardBytes;
 
@@ -100,6 +107,7 @@ final class AudioAligner {
 
   /** Declares an audio track, whose packets are {@code batched} or else one frame each. */
   void expectAudio(boolean batched, @Nullable FragmentTracker tracker) {
+    announcedLate |= minSilenceLagUs == 0 && writtenBytes > 0;
     minSilenceLagUs = batched ? baseTimeoutUs : minTimeoutUs;
     fragments = tracker;
   }
@@ -255,6 +263,7 @@ final class AudioAligner {
   private void discardBlocks(int count) {
     for (int index = 0; index < count; index++) {
       discardedBytes += pending.remove().samples().length;
+      announcedLate = false;
     }
     longestDiscardBytes = Math.max(longestDiscardBytes, discardedBytes);
   }
@@ -283,6 +292,7 @@ final class AudioAligner {
       output.write(block.samples());
       writtenBytes += block.samples().length;
       currentOffsetUs = offsetUs;
+      announcedLate = false;
       soundEndUs = getWrittenUs();
     }
   }
@@ -338,8 +348,8 @@ final class AudioAligner {
 
   private boolean isWritable(Block block, long offsetUs, long startUs, long endUs) {
     long blockUs = block.timestampUs() + offsetUs;
-    return blockUs >= Math.max(startUs, getWrittenUs()) - getToleranceUs(offsetUs)
-        && blockUs < endUs;
+    long maxDelayUs = announcedLate ? MAX_JITTER_US : getToleranceUs(offsetUs);
+    return blockUs >= Math.max(startUs, getWrittenUs()) - maxDelayUs && blockUs < endUs;
   }
 
   private long getNearestOffsetUs(Block block, VideoTimeline video) {

@@ -36,6 +36,9 @@ final class Decoder implements AutoCloseable {
   /** A recording's frames span its declared duration within this error. */
   private static final long MAX_DURATION_ERROR_US = 1_000_000;
 
+  /** A process per repetition could not decode a shorter video in real time. */
+  private static final long MIN_REOPENED_DURATION_US = 500_000;
+
   /** ffmpeg skips a DASH segment that does not exist yet, and then each later one at once. */
   private static final int MAX_SKIPPED_DASH_SEGMENT_COUNT = 20;
 
@@ -53,6 +56,9 @@ final class Decoder implements AutoCloseable {
 
   /** Null before the first part, and between two parts. */
   private @Nullable Part part;
+
+  /** The looped recording that each further part decodes again, if any. */
+  private @Nullable Part repeatedPart;
 
   private volatile @Nullable DecoderProcess process;
   private int partCount;
@@ -269,6 +275,7 @@ final class Decoder implements AutoCloseable {
   /** Handles one event, and returns the frame that is due after it, if any. */
   private @Nullable Frame readPartFrame(Part current, DecoderProcess decoder) throws IOException {
     DecoderLog.Event event = takeEvent(decoder);
+    audioExpected = current.expectsAudio();
     if (event == null) {
       endPart(current, decoder);
       return null;
@@ -296,6 +303,9 @@ final class Decoder implements AutoCloseable {
       }
       LOGGER.atWarn().addKeyValue("reason", e.getMessage()).log("continuing with the new tracks");
     }
+    if (!pictureDecoded || hasEndedPrematurely()) {
+      repeatedPart = null;
+    }
     overlap.endPart(current.getCutUs());
     skipPart(current);
   }
@@ -309,7 +319,7 @@ final class Decoder implements AutoCloseable {
   /** Returns false at the end of the input. */
   private boolean startPart() throws IOException {
     long startNs = System.nanoTime();
-    Part next = closed ? null : parts.readPart();
+    Part next = closed ? null : repeatedPart != null ? repeatedPart : parts.readPart();
     frameWaitNs += System.nanoTime() - startNs;
     if (next == null) {
       return false;
@@ -317,7 +327,6 @@ final class Decoder implements AutoCloseable {
     previousPartEndUs = getIndexedEndUs();
     partCount++;
     partContinuous = next.continuesTimestamps();
-    audioExpected = next.expectsAudio();
     audioUnusable = false;
     return startProcess(next, next.getInput());
   }
@@ -473,6 +482,15 @@ final class Decoder implements AutoCloseable {
         && partInput.decoderOptions().contains(Input.LOOP_OPTION)) {
       // ffmpeg would request each frame anew, whereas the Pipeline repeats it.
       startProcess(current, partInput.withoutDecoderOption(Input.LOOP_OPTION));
+      return;
+    }
+    if (partInput.decoderOptions().contains(Input.LOOP_OPTION)
+        && (partInput.findsAudio(source) || source.durationUs() >= MIN_REOPENED_DURATION_US)
+        && (!input.live() || isDownload())) {
+      // ffmpeg's loop lasts as long as the audio packets, and includes what an edit list hides.
+      Part single = Part.ofInput(partInput.withoutDecoderOption(Input.LOOP_OPTION));
+      repeatedPart = single;
+      startProcess(single, single.getInput());
       return;
     }
     if ((untyped || partInput.selectsAudioTrack()) && !partInput.findsAudio(source)) {

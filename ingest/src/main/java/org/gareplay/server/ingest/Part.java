@@ -54,7 +54,10 @@ interface Part {
     return false;
   }
 
-  /** Returns whether a later part may have audio that belongs to this one's last pictures. */
+  /**
+   * Returns whether a later part may have audio that belongs to this one's last pictures. Can
+   * become true while the part is decoded.
+   */
   default boolean expectsAudio() {
     return false;
   }

@@ -56,6 +56,10 @@ final class PartSplitter implements Demuxer.PacketSink {
 
   @Override
   public void addPacket(Packet packet) throws IOException {
+    if (part != null && !part.expectsAudio() && packet.startsUnit() && demuxer.expectsAudio()) {
+      // The first audio packet follows the pictures that it covers, so silence must trail them.
+      part.markAudioExpected();
+    }
     if (packet.track().video()) {
       addVideo(packet);
     } else {

@@ -6,10 +6,10 @@ import java.io.InputStream;
 final class PipedPart implements Part {
   private final Input input;
   private final int number;
-  private final boolean audioExpected;
   private final BytePipe pipe = new BytePipe();
   private volatile long cutUs = DecoderLog.NO_TIMESTAMP;
   private volatile boolean replaced;
+  private volatile boolean audioExpected;
 
   /** {@code number} counts a {@link PartSplitter}'s parts from 1, and is 0 for a whole stream. */
   PipedPart(Input input, int number, boolean audioExpected) {
@@ -20,6 +20,11 @@ final class PipedPart implements Part {
 
   BytePipe getPipe() {
     return pipe;
+  }
+
+  /** Declares that the container has announced audio since this part started. */
+  void markAudioExpected() {
+    audioExpected = true;
   }
 
   /** Declares that another part follows. Must precede the end of the bytes. */

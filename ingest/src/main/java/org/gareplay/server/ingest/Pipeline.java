@@ -51,6 +51,9 @@ final class Pipeline implements AutoCloseable {
   private @Nullable OverloadGuard overloadGuard;
   private @Nullable Boolean untimed;
 
+  /** Whether the current part's audio track has been declared to the synchroniser. */
+  private boolean audioExpected;
+
   /** The time spent waiting for frames since the first sound, and the duration of all sound. */
   private long sourceWaitUs;
 
@@ -219,9 +222,7 @@ final class Pipeline implements AutoCloseable {
               source.getFragmentUs(), source.videoCount() + source.audioIndexes().size());
     }
     synchroniser.expectFragments(fragments);
-    if (decoder.expectsAudio()) {
-      synchroniser.expectAudio(source.hasBatchedAudio());
-    }
+    audioExpected = false;
     if (source.isRtp() && decoder.hasAudio()) {
       synchroniser.expectRtp();
     }
@@ -240,6 +241,10 @@ final class Pipeline implements AutoCloseable {
         partCount = decoder.getPartCount();
         latestSoundNs = System.nanoTime();
         startPart();
+      }
+      if (!audioExpected && decoder.expectsAudio()) {
+        audioExpected = true;
+        synchroniser.expectAudio(decoder.getSource().hasBatchedAudio());
       }
       completeness.addFrame(frame.event());
       long nowNs = System.nanoTime();

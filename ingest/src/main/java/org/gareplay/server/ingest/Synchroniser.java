@@ -108,7 +108,7 @@ final class Synchroniser {
     fragments = tracker;
   }
 
-  /** See {@link AudioAligner#expectAudio}. Must precede the first frame. */
+  /** See {@link AudioAligner#expectAudio}. */
   void expectAudio(boolean batched) {
     audio.expectAudio(batched, fragments);
   }

@@ -39,6 +39,7 @@ class SynchroniserTest {
   private int samplesPerBlock = 1024;
   private boolean batched;
   private boolean rtp;
+  private int announcementPictureIndex;
   private LongPredicate audioWithheld = timeUs -> false;
   private long audioAgeUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
@@ -219,6 +220,19 @@ class SynchroniserTest {
     assertThat(audioLagsMs).allMatch(lagMs -> lagMs < 500);
   }
 
+  /** The decoder holds the last two pictures before the announcement. */
+  @Test
+  void keepsTheFirstPacketOfAudioThatIsAnnouncedLate() throws IOException {
+    batched = true;
+    picturesPerAudioPacket = 10;
+    announcementPictureIndex = 298;
+    audioPresent = timeUs -> timeUs >= 10 * SECOND_US;
+    playSource();
+    assertThat(audioLagsMs.subList(30, 298)).allMatch(lagMs -> lagMs < 0);
+    assertThat(getCaptureMs(10_034)).isBetween(10_000L, 10_010L);
+    assertSoundInSync(20_000, 35);
+  }
+
   @Test
   void skippedPicturesTakeTheirSoundWithThem() throws IOException {
     pictureSkipped = timeUs -> timeUs >= 10 * SECOND_US && timeUs < 11 * SECOND_US;
@@ -260,7 +274,6 @@ class SynchroniserTest {
     if (fragmented) {
       synchroniser.expectFragments(fragments);
     }
-    synchroniser.expectAudio(batched || rtp);
     if (rtp) {
       synchroniser.expectRtp();
     }
@@ -268,6 +281,9 @@ class SynchroniserTest {
     long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;
+      if (index == announcementPictureIndex) {
+        synchroniser.expectAudio(batched || rtp);
+      }
       boolean fragmentStart = index > 0 && index % picturesPerAudioPacket == 0;
       if (fragmentStart && separateFragments && audioPresent.test(nowUs - 1)) {
         fragments.addHeader();

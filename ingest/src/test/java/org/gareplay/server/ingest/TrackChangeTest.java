@@ -7,8 +7,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,47 @@ class TrackChangeTest {
     stream.write(createStream("-ss 3 -c:a %s -f %s".formatted(codec, muxer)));
 
     checkOutput(transferStream(Transport.LISTENER, stream.toByteArray()), TONE.repeat(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-c:a aac", "-c:a mp2 -c:v mpeg2video"})
+  void keepsTheStartOfAnAudioTrackThatTheFirstTablesLack(String change) throws Exception {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(createStream("-t 2 -an -output_ts_offset 1 -f mpegts"));
+    stream.write(createStream("-ss 2 -output_ts_offset 3 -b:a 32k -f mpegts " + change));
+
+    checkOutput(
+        transferStream(Transport.LISTENER, stream.toByteArray()), ".".repeat(20) + TONE.repeat(4));
+  }
+
+  /** The stream ids from {@code 0xc0} are audio, and those from {@code 0xe0} video. */
+  @ParameterizedTest
+  @CsvSource({"e0,3", "c0,3", "c0e0,3", "c0e0,5.5"})
+  void followsAnUnannouncedStreamIdOfMpegPs(String changedIds, double changeSeconds)
+      throws Exception {
+    String options =
+        "-c:v mpeg2video -g 15 -c:a mp2 -output_ts_offset 1 -fps_mode passthrough -f vob";
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(
+        createStream("-vf trim=0:%1$s -af atrim=0:%1$s %2$s".formatted(changeSeconds, options)));
+    byte[] rest =
+        createStream("-vf trim=%1$s -af atrim=%1$s %2$s".formatted(changeSeconds, options));
+    for (byte id : HexFormat.of().parseHex(changedIds)) {
+      replaceStreamId(rest, id, (byte) (id + 1));
+    }
+    replaceStreamId(rest, (byte) 0xbb, (byte) 0xbe); // Turns each system header into padding.
+    stream.write(rest);
+
+    checkOutput(transferStream(Transport.LISTENER, stream.toByteArray()), TONE.repeat(6));
+  }
+
+  private static void replaceStreamId(byte[] programStream, byte oldId, byte newId) {
+    ByteBuffer packets = ByteBuffer.wrap(programStream);
+    for (int offset = 0; offset + 6 <= programStream.length; ) {
+      byte id = programStream[offset + 3];
+      programStream[offset + 3] = id == oldId ? newId : id;
+      offset += id == (byte) 0xba ? 14 : 6 + packets.getChar(offset + 4);
+    }
   }
 
   /** ffmpeg itself fetches the segments, so only a new connection can follow the change. */
