@@ -18,6 +18,11 @@ record ClusterPart(ZoneSchedule zone, ZoneSchedule.Block block, RadioProfile rad
     return zone.getSupplyShare(block) * zone.load().kbps();
   }
 
+  /** Returns whether phones may send requests on the radio. */
+  boolean hasSpareAirtime() {
+    return zone.load().spare().contentionPercent() > 0;
+  }
+
   ClusterSchedule createSchedule(int watchedMask) {
     AirtimePlan plan = zone.plan();
     return new ClusterSchedule(

@@ -1,16 +1,12 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.RemoteSupply;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
@@ -20,15 +16,12 @@ import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
-import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -46,48 +39,21 @@ public final class ClusterScheduler {
   /** Free turns are filled this far ahead: one tick of the edge, and the transfer of the frames. */
   private static final long HORIZON_US = 30_000;
 
-  /** Recovery is queued this far ahead, so that heads interleave it over many bursts of loss. */
-  private static final long RECOVERY_HORIZON_US = 350_000;
-
-  /** Replays pause while heads report this much queue beyond a cycle. */
-  private static final long MAX_REPLAY_QUEUE_US = 350_000;
-
-  /** A starting cluster relays at least the video of this share of the playout delay. */
-  private static final double MIN_CATCH_UP_SHARE = 0.15;
-
-  /** Phones request 6 s of a backlog at a time. If that takes longer, they fall behind. */
-  private static final int MAX_RECOVERY_TRANSFER_MS = 8000;
-
   private final int block;
   private final ContentCatalogue catalogue;
   private final DownloaderBudget downloaders;
-  private final Counters counters;
+
   private final SectorScheduler sector;
   private final HeadLeases leases;
   private final HeadLinks links;
   private final ShareCutter cutter;
   private final Striper striper;
-  private final ReplayQueue replays;
+  private final LiveSupply live;
+  private final SavedSupply saved;
   private final RemoteSupply remoteSupply;
   private final DeliveryLedger ledger = new DeliveryLedger();
-  private final StreamDemand demand = new StreamDemand();
 
-  /** Per stream, the arrival sequence number of the newest live generation that was handled. */
-  private final Map<Integer, Long> stripedSequences = new HashMap<>();
-
-  /** Whether the live window may hold generations that this cluster should relay and has not. */
-  private boolean behind = true;
-
-  /** Generations that arrived before this are not relayed. */
-  private long startedAtUs = Times.FOREVER_US;
-
-  /** When a phone last asked the tower for past live video. */
-  private long recoveryRequestedAtUs = Times.NEVER_US;
-
-  private long recoveryBacklogAtUs = Times.NEVER_US;
-  private boolean demandChanged;
   private boolean remoteGroup;
-  private long furtherDownlinkUntilUs = Times.NEVER_US;
   private int regularHeadCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
   private int topUpSlotCount;
 
@@ -106,19 +72,20 @@ public final class ClusterScheduler {
     this.block = block;
     this.catalogue = catalogue;
     this.downloaders = downloaders;
-    this.counters = counters;
+
     this.sector = sector;
     this.leases = leases;
     links = new HeadLinks(leases.getHeads());
     cutter = new ShareCutter(random);
     striper = new Striper(downlink, counters, links);
-    replays = new ReplayQueue(catalogue);
+    live = new LiveSupply(block, catalogue, counters, sector.getChoices(), leases, links);
+    saved = new SavedSupply(catalogue, counters, leases.getHeads(), links, cutter);
     remoteSupply = new RemoteSupply(downlink, downloaders, random, counters, leases.getSessions());
   }
 
   void setPart(long nowUs, ClusterPart update) {
     part = update;
-    behind = true;
+    live.invalidateWindow();
     ledger.setSchedule(nowUs, update.zone());
   }
 
@@ -129,16 +96,12 @@ public final class ClusterScheduler {
 
   /** Returns the turns of the heads, or null while the edge has no schedule. */
   public @Nullable ClusterSchedule getSchedule() {
-    return part == null ? null : part.createSchedule(getWatchedMask());
+    return part == null ? null : part.createSchedule(live.getWatchedMask());
   }
 
   /** Returns the load of the cluster's zone, or null while the edge has no schedule. */
   public @Nullable Load getLoad() {
     return part == null ? null : part.zone().load();
-  }
-
-  private int getWatchedMask() {
-    return demand.getWatchedMask() | links.getOverheardMask();
   }
 
   DeliveryLedger getLedger() {
@@ -150,21 +113,19 @@ public final class ClusterScheduler {
     ClusterPart current = Objects.requireNonNull(part);
     ledger.expireReports(nowUs);
     // If a passing lack of airtime ended this, the group's samples would keep the channel full.
-    remoteGroup =
-        remoteSupply.isAffordable()
-            && (remoteGroup || current.zone().load().spare().contentionPercent() > 0);
+    remoteGroup = remoteSupply.isAffordable() && (remoteGroup || current.hasSpareAirtime());
     return new BlockReport(
         block,
         current.zone().measuredFromUs(),
         leases.getSessions().size(),
         leases.getHeads().size(),
-        getWatchedMask(),
+        live.getWatchedMask(),
         links.getHearing(),
         (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
         (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps(regularHeadCount)),
         topUpSlotCount,
         remoteGroup,
-        nowUs < furtherDownlinkUntilUs && leases.getSessions().size() > 1,
+        saved.isDownlinkLimited(nowUs) && leases.getSessions().size() > 1,
         leases.getSessions().stream()
             .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
             .map(session -> session.getStatus().ticket().block())
@@ -186,13 +147,13 @@ public final class ClusterScheduler {
   }
 
   public void onHeadAdopted(long nowUs, UplinkMessage.HeadClaim claim) {
-    demand.addClaim(nowUs, claim.watchedMask());
-    demandChanged = true;
+    live.getDemand().addClaim(nowUs, claim.watchedMask());
+    live.invalidateDemand();
   }
 
   public void onSessionRemoved(long nowUs, Session session) {
     remoteSupply.removePhone(nowUs, session);
-    demandChanged = true;
+    live.invalidateDemand();
   }
 
   public void onRelayReport(long nowUs, Session session, UplinkMessage.RelayReport report) {
@@ -216,38 +177,19 @@ public final class ClusterScheduler {
 
   /** Notes that the set of watched streams may have changed. */
   public void invalidateDemand() {
-    demandChanged = true;
+    live.invalidateDemand();
   }
 
   public void updateDemand(long nowUs) {
-    if (demandChanged) {
-      demandChanged = false;
-      behind = true;
-      demand.updateDemand(nowUs, catalogue.getDirectory(), leases.getSessions());
-    }
-  }
-
-  /**
-   * Returns whether the stream is watched here or by phones that depend on this cluster's slots.
-   */
-  private boolean isRelayed(int streamId) {
-    int rank = catalogue.getDirectory().getRank(streamId);
-    return part != null
-        && rank >= 0
-        && ((getWatchedMask() | part.block().relayedMask()) >> rank & 1) != 0
-        && !catalogue.getDirectory().isStopped(streamId);
-  }
-
-  private boolean isChosen(SegmentId segment) {
-    return sector.getChoices().getChoice(block, segment).rendition() == segment.rendition();
+    live.updateDemand(nowUs);
   }
 
   public void pushClip(long nowUs, ClipEntry clip, int rendition) {
-    replays.pushClip(nowUs, clip, rendition);
+    saved.getQueue().pushClip(nowUs, clip, rendition);
   }
 
   public void onStripeRequest(long nowUs, Session session, UplinkMessage.StripeRequest request) {
-    replays.addRequest(nowUs, session.phoneId, request);
+    saved.getQueue().addRequest(nowUs, session.phoneId, request);
   }
 
   /**
@@ -256,7 +198,7 @@ public final class ClusterScheduler {
    */
   void broadcastRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Manifest manifest) {
-      if (!isChosen(manifest.segment()) || !isRelayed(manifest.segment().streamId())) {
+      if (part == null || !live.isRelayed(manifest.segment(), part)) {
         return;
       }
       remoteSupply.supplyManifest(record, manifest);
@@ -271,8 +213,8 @@ public final class ClusterScheduler {
   }
 
   void onLiveGeneration(long nowUs, GenerationInfo generation, Deque<LiveGeneration> window) {
-    if (isChosen(generation.segment())) {
-      behind = true;
+    if (live.isChosen(generation.segment())) {
+      live.invalidateWindow();
       List<HeadLink> senders = stripeLiveVideo(nowUs, window);
       // A key layer's quota waits for the tick: a dependent layer that follows at once takes it
       // over.
@@ -301,54 +243,28 @@ public final class ClusterScheduler {
         || senders.stream().noneMatch(link -> link.head.supplied)) {
       return Collections.emptyList();
     }
-    if (behind) {
-      behind = false;
-      if (startedAtUs == Times.FOREVER_US) {
-        // Catching up takes the spare airtime; without enough, all later video would be late too.
-        startedAtUs =
-            Math.max(
-                leases.getHandedOverAtUs(),
-                nowUs
-                    - (long)
-                        (1000
-                            * catalogue.getDirectory().playoutDelayMs()
-                            * Math.max(
-                                MIN_CATCH_UP_SHARE, 1 - current.zone().load().airtimeDemand())));
-      }
-      window.forEach(generation -> addLiveShare(nowUs, generation, current));
-    }
+    live.takeGenerations(nowUs, window, current)
+        .forEach(entry -> addLiveShare(nowUs, entry, current));
     striper.sendShares(
         nowUs, current, BURST_RATE_FACTOR * sector.getAllowanceKbps(current), senders);
     return senders;
   }
 
-  private void addLiveShare(long nowUs, LiveGeneration generation, ClusterPart current) {
-    GenerationInfo info = generation.entry().info;
-    int streamId = info.segment().streamId();
-    if (generation.sequence() <= stripedSequences.getOrDefault(streamId, -1L)
-        || !isChosen(info.segment())
-        || !isRelayed(streamId)) {
-      return;
+  private void addLiveShare(long nowUs, ContentCatalogue.Entry entry, ClusterPart current) {
+    Share closing = cutter.cutClosingShare(nowUs, entry.info.segment(), current);
+    if (closing != null) {
+      striper.addShare(closing);
     }
-    stripedSequences.put(streamId, generation.sequence());
-    if (!info.keyLayer() && !sector.getChoices().getChoice(block, info.segment()).whole()) {
-      counters.increment("dependent_generations_shed");
-    } else if (generation.receivedAtUs() > Math.max(startedAtUs, leases.getHandedOverAtUs())) {
-      Share closing = cutter.cutClosingShare(nowUs, info.segment(), current);
-      if (closing != null) {
-        striper.addShare(closing);
-      }
-      striper.addShare(
-          cutter.cutLiveShare(
-              nowUs,
-              generation.entry(),
-              current,
-              catalogue.getDirectory().playoutDelayMs(),
-              (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
-                  - (replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0),
-              isSaturatedByRecovery(nowUs)));
-      remoteSupply.supplyGeneration(nowUs, generation.entry());
-    }
+    striper.addShare(
+        cutter.cutLiveShare(
+            nowUs,
+            entry,
+            current,
+            catalogue.getDirectory().playoutDelayMs(),
+            (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
+                - saved.getRecoveryHorizonUs(nowUs),
+            saved.isSaturatedByRecovery(nowUs)));
+    remoteSupply.supplyGeneration(nowUs, entry);
   }
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
@@ -361,15 +277,12 @@ public final class ClusterScheduler {
     }
     List<HeadLink> senders = stripeLiveVideo(nowUs, window);
     sendUnpacedShares(nowUs, current, senders);
-    boolean recovering = replays.hasRecovery(nowUs);
-    while (senders.stream().anyMatch(link -> hasRoom(nowUs, link, recovering))
+    long horizonUs = Math.max(HORIZON_US, saved.getRecoveryHorizonUs(nowUs));
+    while (senders.stream().anyMatch(link -> hasRoom(nowUs, link, horizonUs))
         && !striper.hasPendingShares()) {
       boolean supplied =
           striper.isIdle(nowUs) && links.getMedian(link -> link.isLagging(nowUs) ? 1 : 0, 0) == 0;
-      Share share =
-          supplied && !replays.isEmpty() && !isQueued(current)
-              ? pollReplayShare(nowUs, current)
-              : null;
+      Share share = supplied ? saved.pollShare(nowUs, current) : null;
       if (share == null
           && senders.stream().noneMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))) {
         return;
@@ -389,60 +302,16 @@ public final class ClusterScheduler {
   /**
    * Recovery may queue at a head, where live video overtakes it, but not in the head's downlink.
    */
-  private static boolean hasRoom(long nowUs, HeadLink link, boolean recovering) {
+  private static boolean hasRoom(long nowUs, HeadLink link, long horizonUs) {
     return link.hasFreeTurn(
-        nowUs,
-        recovering && link.hasFreeDownlink(nowUs, HORIZON_US) ? RECOVERY_HORIZON_US : HORIZON_US);
+        nowUs, link.hasFreeDownlink(nowUs, HORIZON_US) ? horizonUs : HORIZON_US);
   }
 
   private boolean hasWork(ClusterPart current) {
-    return behind
+    return live.isBehind()
         || striper.hasPendingShares()
-        || !replays.isEmpty()
+        || !saved.getQueue().isEmpty()
         || cutter.hasOptionalFrames(current.radio().getAggregation());
-  }
-
-  /** Repair and lost turns take airtime that only the heads see. */
-  private boolean isQueued(ClusterPart current) {
-    double channelKbps = AirtimePlan.getChannelKbps(current.radio(), current.zone().plan().rate());
-    double queueUs =
-        links.getMedian(
-            link -> 8e3 * link.getReport().queuedByteCount() / (link.getRoundShare() * channelKbps),
-            0);
-    return queueUs > MAX_REPLAY_QUEUE_US + current.createSchedule(0).getCycleUs();
-  }
-
-  /** Returns whether recovery fills the turns. Its backlog varies with each generation's size. */
-  private boolean isSaturatedByRecovery(long nowUs) {
-    return nowUs - recoveryBacklogAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
-  }
-
-  private @Nullable Share pollReplayShare(long nowUs, ClusterPart current) {
-    ReplayQueue.Item item = replays.pollItem(nowUs);
-    if (item == null) {
-      return null;
-    }
-    Predicate<Head> holders = head -> !item.lackingIds().contains(head.session.phoneId);
-    // A few holders have too few of the turns, and a backlog of recovery needs all of them.
-    boolean recovery = catalogue.isRecovery(nowUs, item.entry().info.segment());
-    boolean backlogged =
-        links.getMedian(link -> link.getBacklogUs(nowUs), 0) > RECOVERY_HORIZON_US / 2.0;
-    recoveryBacklogAtUs = recovery && backlogged ? nowUs : recoveryBacklogAtUs;
-    backlogged |= recovery && isSaturatedByRecovery(nowUs);
-    long holderCount = leases.getHeads().stream().filter(holders).count();
-    boolean cached =
-        item.cached() && (recovery && backlogged ? 1 : 2) * holderCount >= leases.getHeads().size();
-    counters.increment(cached ? "replay_generations_cached" : "replay_generations_supplied");
-    return cutter.cutReplayShare(
-        nowUs,
-        item.entry(),
-        item.symbolCount(),
-        recovery,
-        backlogged
-            && hasSpareAirtime()
-            && nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US,
-        current,
-        cached ? holders : null);
   }
 
   /**
@@ -461,22 +330,10 @@ public final class ClusterScheduler {
    */
   public boolean needsFurtherDownlink(long nowUs, int regularHeadCount) {
     this.regularHeadCount = regularHeadCount;
-    boolean needed =
-        nowUs < furtherDownlinkUntilUs
-            || (part != null
-                && hasSpareAirtime()
-                && isTowerTooSlow(nowUs, part.zone().load().towerDemand()));
-    if (needed && replays.hasRecovery(nowUs)) {
-      furtherDownlinkUntilUs = nowUs + 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
+    if (part != null) {
+      saved.reviewDownlinks(nowUs, part);
     }
-    return nowUs < furtherDownlinkUntilUs;
-  }
-
-  /** Phones ask the tower only once they are late, but a long backlog shows that at once. */
-  private boolean isTowerTooSlow(long nowUs, double towerDemand) {
-    return towerDemand > 1
-        && (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
-            || towerDemand * replays.getRecoveryMs(nowUs) > MAX_RECOVERY_TRANSFER_MS);
+    return saved.isDownlinkLimited(nowUs);
   }
 
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */
@@ -501,11 +358,11 @@ public final class ClusterScheduler {
     if (catalogue.isLive(nowUs, segment)) {
       ledger.addLiveRequest(nowUs, session.phoneId);
     } else if (catalogue.isRecovery(nowUs, segment)) {
-      recoveryRequestedAtUs = nowUs;
+      saved.onRecoveryRequest(nowUs);
     }
     if (segment.streamId() == session.getStatus().streamId()
         && catalogue.isLive(nowUs, segment)
-        && sector.getChoices().getChoice(block, segment).whole()) {
+        && live.isWhole(segment)) {
       ledger.addTopUp(nowUs, session.phoneId);
       if (!leases.isHead(session)) {
         remoteSupply.onLiveRequest(nowUs, session, segment);
@@ -513,29 +370,10 @@ public final class ClusterScheduler {
     }
   }
 
-  private boolean hasSpareAirtime() {
-    return part != null && part.zone().load().spare().contentionPercent() > 0;
-  }
-
-  /**
-   * Every phone lacks a shed layer, so their requests would take the slots that key layers need.
-   */
+  /** Returns {@code request} without the layers that the cluster's heads do not relay. */
   public UplinkMessage.SymbolRequest removeShedLayers(
       long nowUs, UplinkMessage.SymbolRequest request) {
-    SegmentId segment = request.segment();
-    if (!catalogue.isLive(nowUs, segment)
-        || !isChosen(segment)
-        || sector.getChoices().getChoice(block, segment).whole()) {
-      return request;
-    }
-    List<Deficit> deficits = new ArrayList<>(request.deficits());
-    deficits.removeIf(
-        deficit -> {
-          ContentCatalogue.Entry entry =
-              catalogue.loadGeneration(nowUs, segment, deficit.generationId());
-          return entry == null || !entry.info.keyLayer();
-        });
-    return new UplinkMessage.SymbolRequest(segment, deficits);
+    return live.removeShedLayers(nowUs, request);
   }
 
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */

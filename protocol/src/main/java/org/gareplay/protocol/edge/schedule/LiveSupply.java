@@ -1,0 +1,162 @@
+package org.gareplay.protocol.edge.schedule;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.lease.HeadLeases;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.wire.Counters;
+
+/** Selects the live generations that one cluster relays, each once. */
+final class LiveSupply {
+  /** A starting cluster relays at least the video of this share of the playout delay. */
+  private static final double MIN_CATCH_UP_SHARE = 0.15;
+
+  private final int block;
+  private final ContentCatalogue catalogue;
+  private final Counters counters;
+  private final RenditionChoices choices;
+  private final HeadLeases leases;
+  private final HeadLinks links;
+  private final StreamDemand demand = new StreamDemand();
+
+  /** Per stream, the arrival sequence number of the newest live generation that was handled. */
+  private final Map<Integer, Long> stripedSequences = new HashMap<>();
+
+  /** Whether the live window may hold generations that this cluster should relay and has not. */
+  private boolean behind = true;
+
+  /** Generations that arrived before this are not relayed. */
+  private long startedAtUs = Times.FOREVER_US;
+
+  private boolean demandChanged;
+
+  LiveSupply(
+      int block,
+      ContentCatalogue catalogue,
+      Counters counters,
+      RenditionChoices choices,
+      HeadLeases leases,
+      HeadLinks links) {
+    this.block = block;
+    this.catalogue = catalogue;
+    this.counters = counters;
+    this.choices = choices;
+    this.leases = leases;
+    this.links = links;
+  }
+
+  StreamDemand getDemand() {
+    return demand;
+  }
+
+  int getWatchedMask() {
+    return demand.getWatchedMask() | links.getOverheardMask();
+  }
+
+  /** Notes that the set of watched streams may have changed. */
+  void invalidateDemand() {
+    demandChanged = true;
+  }
+
+  void updateDemand(long nowUs) {
+    if (demandChanged) {
+      demandChanged = false;
+      behind = true;
+      demand.updateDemand(nowUs, catalogue.getDirectory(), leases.getSessions());
+    }
+  }
+
+  /** Notes that the live window or the schedule has changed. */
+  void invalidateWindow() {
+    behind = true;
+  }
+
+  boolean isBehind() {
+    return behind;
+  }
+
+  /** Returns whether {@code segment} is in the rendition of the cluster's zone. */
+  boolean isChosen(SegmentId segment) {
+    return choices.getChoice(block, segment).rendition() == segment.rendition();
+  }
+
+  /** Returns whether the zone relays the dependent layer of {@code segment}. */
+  boolean isWhole(SegmentId segment) {
+    return choices.getChoice(block, segment).whole();
+  }
+
+  /**
+   * Returns whether {@code segment} is chosen, and its stream is watched here or by phones that
+   * depend on this cluster's slots.
+   */
+  boolean isRelayed(SegmentId segment, ClusterPart part) {
+    int rank = catalogue.getDirectory().getRank(segment.streamId());
+    return isChosen(segment)
+        && rank >= 0
+        && ((getWatchedMask() | part.block().relayedMask()) >> rank & 1) != 0
+        && !catalogue.getDirectory().isStopped(segment.streamId());
+  }
+
+  /**
+   * Returns the generations of {@code window} that are to be relayed, and have not been returned
+   * before.
+   */
+  List<ContentCatalogue.Entry> takeGenerations(
+      long nowUs, Deque<LiveGeneration> window, ClusterPart part) {
+    if (!behind) {
+      return Collections.emptyList();
+    }
+    behind = false;
+    if (startedAtUs == Times.FOREVER_US) {
+      // Catching up takes the spare airtime; without enough, all later video would be late too.
+      double share = Math.max(MIN_CATCH_UP_SHARE, 1 - part.zone().load().airtimeDemand());
+      startedAtUs =
+          Math.max(
+              leases.getHandedOverAtUs(),
+              nowUs - (long) (1000 * catalogue.getDirectory().playoutDelayMs() * share));
+    }
+    List<ContentCatalogue.Entry> entries = new ArrayList<>();
+    for (LiveGeneration generation : window) {
+      GenerationInfo info = generation.entry().info;
+      int streamId = info.segment().streamId();
+      if (generation.sequence() <= stripedSequences.getOrDefault(streamId, -1L)
+          || !isRelayed(info.segment(), part)) {
+        continue;
+      }
+      stripedSequences.put(streamId, generation.sequence());
+      if (!info.keyLayer() && !isWhole(info.segment())) {
+        counters.increment("dependent_generations_shed");
+      } else if (generation.receivedAtUs() > Math.max(startedAtUs, leases.getHandedOverAtUs())) {
+        entries.add(generation.entry());
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * Every phone lacks a shed layer, so their requests would take the slots that key layers need.
+   */
+  UplinkMessage.SymbolRequest removeShedLayers(long nowUs, UplinkMessage.SymbolRequest request) {
+    SegmentId segment = request.segment();
+    if (!catalogue.isLive(nowUs, segment) || !isChosen(segment) || isWhole(segment)) {
+      return request;
+    }
+    List<Deficit> deficits = new ArrayList<>(request.deficits());
+    deficits.removeIf(
+        deficit -> {
+          ContentCatalogue.Entry entry =
+              catalogue.loadGeneration(nowUs, segment, deficit.generationId());
+          return entry == null || !entry.info.keyLayer();
+        });
+    return new UplinkMessage.SymbolRequest(segment, deficits);
+  }
+}
