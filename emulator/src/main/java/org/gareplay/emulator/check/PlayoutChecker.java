@@ -41,7 +41,7 @@ final class PlayoutChecker implements HistoryAnalyser {
   PlayoutChecker(Consumer<Violation> sink) {
     this.sink = sink;
     this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists);
-    this.joinerInput = new UninformedClusterFilter(new IsolatedViewerFilter(joiner));
+    this.joinerInput = new UninformedVenueFilter(new IsolatedViewerFilter(joiner));
   }
 
   @Override

@@ -428,7 +428,7 @@ class HistoryCheckerTest {
   /** The captures of segments 0 to 2 start at 0, 2,000 and 4,000 ms. */
   @ParameterizedTest
   @CsvSource({"2, 3000, 2", "2, 5000, 0", "1, 5000, 6"})
-  void clusterWithoutAnyTowerLinkSinceItsStartOwesOutcomesFromItsFirstLink(
+  void venueWithoutAnyTowerLinkSinceItsStartOwesOutcomesFromItsFirstLink(
       int cutCount, long restoredAtMs, int expectedCount) {
     history.removeEvents(Played.class);
     cutTowerLinks(IntStream.range(0, cutCount).boxed().toList(), 50, restoredAtMs);
@@ -436,7 +436,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void clusterWithoutAnyTowerLinkOwesOutcomesAfterTheFirstOfAnyMember() {
+  void venueWithoutAnyTowerLinkOwesOutcomesAfterTheFirstOfAnyMember() {
     cutTowerLinks(List.of(0, 1), 0, 59_000);
     history.removePlayed(1, 0).removePlayed(1, 1).removePlayed(1, 2);
     assertBroken(Promise.PLAYOUT, "phone 1 gave no outcome for segment 2");
