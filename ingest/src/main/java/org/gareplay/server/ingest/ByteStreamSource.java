@@ -39,6 +39,7 @@ final class ByteStreamSource implements Source {
   private volatile @Nullable Source location;
 
   private volatile @Nullable IOException failure;
+  private volatile boolean manifest;
   private volatile long byteCount;
   private volatile boolean ended;
   private volatile boolean closed;
@@ -67,6 +68,14 @@ final class ByteStreamSource implements Source {
   public boolean acceptPart(SourceDescription description) throws IOException {
     Source replacement = location;
     return replacement == null || replacement.acceptPart(description);
+  }
+
+  @Override
+  public void onOpenFailed() {
+    Source replacement = location;
+    if (replacement != null && manifest) {
+      replacement.onOpenFailed();
+    }
   }
 
   @Override
@@ -152,11 +161,12 @@ final class ByteStreamSource implements Source {
     stream.mark(HEAD_BYTES);
     byte[] head = stream.readNBytes(HEAD_BYTES);
     stream.reset();
+    manifest = MANIFEST.matcher(new String(head, StandardCharsets.ISO_8859_1)).lookingAt();
     Demuxer demuxer = findDemuxer(head);
     if (demuxer != null) {
       splitter = new PartSplitter(input, demuxer, this::addPart);
       demuxer.readPackets(stream, splitter);
-    } else if (needsLocation(head)) {
+    } else if (needsLocation()) {
       openLocation();
     } else if (head.length > 0) {
       PipedPart part = new PipedPart(input.toPipe(), 0, /* audioExpected= */ false);
@@ -183,11 +193,8 @@ final class ByteStreamSource implements Source {
   }
 
   /** ffmpeg seeks in files and downloads, which a second request does not disturb. */
-  private boolean needsLocation(byte[] head) {
-    return !input.live()
-        || connection.isSeekable()
-        || (input.isHttp()
-            && MANIFEST.matcher(new String(head, StandardCharsets.ISO_8859_1)).lookingAt());
+  private boolean needsLocation() {
+    return !input.live() || connection.isSeekable() || (input.isHttp() && manifest);
   }
 
   private synchronized void openLocation() {

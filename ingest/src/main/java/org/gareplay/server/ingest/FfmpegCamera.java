@@ -49,6 +49,7 @@ public final class FfmpegCamera implements Camera {
   private final VideoFormat format;
   private final @Nullable RtmpListener listener;
   private RepeatFilter repeatFilter = new RepeatFilter();
+  private Source latestSource = Source.ofParts(List.of());
   private volatile Pipeline pipeline;
   private Pacer pacer = new Pacer();
   private long openedNs = System.nanoTime();
@@ -234,10 +235,14 @@ public final class FfmpegCamera implements Camera {
    * Lets a recording be opened again only a few times, and only if none of it has been returned.
    */
   private void checkFailedDownload(String problem) throws IOException {
-    if (repetition != Repetition.NEVER
-        || knownLive
-        || closed
-        || !pipeline.getDecoder().isDownload()) {
+    if (repetition != Repetition.NEVER || knownLive || closed) {
+      return;
+    }
+    Decoder decoder = pipeline.getDecoder();
+    if (!decoder.isOpened()) {
+      latestSource.onOpenFailed();
+    }
+    if (!decoder.isDownload()) {
       return;
     }
     if (chunkReturned) {
@@ -245,7 +250,9 @@ public final class FfmpegCamera implements Camera {
     }
     if (++failedDownloadCount == MAX_FAILED_DOWNLOAD_COUNT) {
       throw new IOException(
-          problem + "; MP4 whose index is at its end needs a server that accepts ranges");
+          decoder.isOpened()
+              ? problem + "; MP4 whose index is at its end needs a server that accepts ranges"
+              : "cannot open the recording: " + problem);
     }
   }
 
@@ -260,11 +267,11 @@ public final class FfmpegCamera implements Camera {
   }
 
   private Pipeline startPipeline() throws IOException {
-    Source source =
+    latestSource =
         listener == null
             ? Sources.openSource(connection)
             : new ByteStreamSource(connection, listener.openConnection());
-    return new Pipeline(connection, source, format, repeatFilter, null);
+    return new Pipeline(connection, latestSource, format, repeatFilter, null);
   }
 
   private boolean isFinite() {

@@ -59,6 +59,30 @@ final class HlsSplitter {
     return List.of();
   }
 
+  /**
+   * Returns whether {@code playlist}, or its first available variant, declares that it is complete
+   * (RFC 8216, sections 4.3.3.4 and 4.3.3.5).
+   */
+  static boolean isRecording(Input input, Manifest playlist) throws IOException {
+    List<String> lines = listLines(playlist);
+    if (lines.stream().noneMatch(line -> line.startsWith(PlaylistPart.VARIANT_TAG))) {
+      return isComplete(playlist);
+    }
+    for (String uri : lines.stream().filter(line -> !line.startsWith("#")).toList()) {
+      try {
+        return isComplete(Manifest.fetchManifest(input, Manifest.resolveUrl(playlist.url(), uri)));
+      } catch (InvalidVideoException unavailable) {
+        // The next variant tells the same.
+      }
+    }
+    return false;
+  }
+
+  private static boolean isComplete(Manifest media) {
+    return listLines(media).stream()
+        .anyMatch(line -> line.equals("#EXT-X-ENDLIST") || line.equals("#EXT-X-PLAYLIST-TYPE:VOD"));
+  }
+
   private static boolean changesMap(List<Rendition> runs) {
     return runs.stream().map(run -> run.playlist().getMapTag()).distinct().count() > 1;
   }

@@ -5,6 +5,7 @@ import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
 import java.io.IOException;
 import java.net.MalformedURLException;
 import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,10 @@ record Manifest(String url, byte[] content, boolean hasCookie) {
       }
       return new Manifest(location, content, hasCookie);
     }
+  }
+
+  boolean isHls() {
+    return new String(content, StandardCharsets.ISO_8859_1).contains("#EXTM3U");
   }
 
   /**

@@ -69,6 +69,22 @@ final class PlaylistSource implements Source {
   }
 
   @Override
+  public void onOpenFailed() {
+    if (manifestRead || !input.isHttp()) {
+      return;
+    }
+    try {
+      Manifest manifest = Manifest.fetchManifest(input, input.url());
+      recording =
+          manifest.isHls()
+              ? HlsSplitter.isRecording(input, manifest)
+              : DashSplitter.splitRecording(input, manifest) != null;
+    } catch (IOException unreadable) {
+      // A live source may not have started yet.
+    }
+  }
+
+  @Override
   public boolean isRecording() {
     return recording;
   }

@@ -23,6 +23,9 @@ interface Source extends AutoCloseable {
     return true;
   }
 
+  /** Reports that ffmpeg could not open the latest part, and so cannot describe it. */
+  default void onOpenFailed() {}
+
   /** Returns whether the input is certainly a recording, whatever its parts declare. */
   default boolean isRecording() {
     return false;

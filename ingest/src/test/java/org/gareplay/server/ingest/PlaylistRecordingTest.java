@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PlaylistRecordingTest {
   private static final String HLS = " -g 15 -f hls -hls_time 0.5 -hls_playlist_type vod ";
   private static final String OTHER_TRACKS = "-s 256x144 -c:a ac3 -map 1 -map 0";
+  private static final String EMPTY_PLAYLIST =
+      "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:0\n";
 
   @TempDir Path directory;
 
@@ -73,6 +76,38 @@ class PlaylistRecordingTest {
     try (TestFileServer server = new TestFileServer(directory)) {
       assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(playlist)))
           .hasMessageContaining("lacks a segment");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"media.m3u8", "master.m3u8"})
+  void failsIfNoSegmentOfAnHlsRecordingExists(String name) throws IOException {
+    Files.writeString(
+        directory.resolve("media.m3u8"),
+        EMPTY_PLAYLIST + "#EXTINF:1,\nabsent.ts\n#EXT-X-ENDLIST\n");
+    Files.writeString(
+        directory.resolve("master.m3u8"), "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n");
+
+    try (TestFileServer server = new TestFileServer(directory)) {
+      assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(directory.resolve(name))))
+          .hasMessageContaining("cannot open the recording");
+    }
+  }
+
+  @Test
+  void retriesALivePlaylistWithoutLimit() throws IOException {
+    createPart("a", HLS);
+    // Each attempt requests the playlist twice.
+    AtomicInteger remainingCount = new AtomicInteger(14);
+    try (TestWebServer server =
+        new TestWebServer(
+            /* chunked= */ false,
+            name ->
+                remainingCount.getAndDecrement() > 0
+                    ? EMPTY_PLAYLIST.getBytes(StandardCharsets.UTF_8)
+                    : Files.readAllBytes(directory.resolve(name.replace(".m3u8", ""))))) {
+      assertThat(TestVideos.publishRecording(server.getUrl("a/part.m3u8")).getDurationMs())
+          .isBetween(1000, 1100);
     }
   }
 
