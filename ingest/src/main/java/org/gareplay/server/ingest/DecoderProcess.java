@@ -23,6 +23,15 @@ final class DecoderProcess implements AutoCloseable {
   /** Large, because a full queue of events or audio could hold back an awaited picture. */
   private static final int AUDIO_QUEUE_LENGTH = 8192;
 
+  /**
+   * yadif holds each picture until the next one, and ffmpeg discards it when a change of size
+   * rebuilds the filters. So a second reference to each picture follows it at once, which yadif
+   * passes unprocessed. See journal/recording-completeness.md.
+   */
+  private static final String DEINTERLACING_FILTERS =
+      "settb=AVTB,split[original][copy];[copy]setfield=prog[filler];"
+          + "[original][filler]framepack=frameseq,yadif=deint=interlaced,framestep=2";
+
   private final Input input;
   private final @Nullable InputStream content;
   private final AudioSocket socket = new AudioSocket();
@@ -198,7 +207,7 @@ final class DecoderProcess implements AutoCloseable {
         // The first timestamp of RTP is wrong, so it must not remove the second picture.
         "select='lt(n,%s)+not(between(t-prev_selected_t,1e-6,0.45/%s))'"
             .formatted(input.url().matches("rts?ps?://.*") ? 2 : 1, format.maxFramesPerSecond()),
-        "yadif=deint=interlaced",
+        DEINTERLACING_FILTERS,
         log.getVideoFilters(),
         // Equal matrices leave Y'CbCr values to the ColourConverter.
         "scale=" + size + ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:eval=frame",
