@@ -35,6 +35,9 @@ final class CompletenessCheck {
   /** A splice of these looks like lost packets, and may restart the timestamps. */
   private static final List<String> SPLICEABLE_FORMATS = List.of("mpegts", "mpeg");
 
+  /** Their decoders discard the picture that they hold at a change of size. */
+  private static final List<String> UNFLUSHED_CODECS = List.of("mpeg1video", "mpeg2video", "mpeg4");
+
   /** These declare a duration, but no size. */
   private static final List<String> TIMED_FORMATS = List.of("flv", "mxf");
 
@@ -42,6 +45,7 @@ final class CompletenessCheck {
   private final TrackCoverage decodedVideo = new TrackCoverage();
   private final TrackCoverage decodedAudio = new TrackCoverage();
   private long firstPictureUs = DecoderLog.NO_TIMESTAMP;
+  private boolean resized;
 
   CompletenessCheck(Input input) {
     this.input = input;
@@ -51,6 +55,7 @@ final class CompletenessCheck {
     if (event instanceof DecoderLog.Picture picture) {
       firstPictureUs =
           firstPictureUs == DecoderLog.NO_TIMESTAMP ? picture.timestampUs() : firstPictureUs;
+      resized |= picture.resized();
       decodedVideo.addFrame(picture.timestampUs(), TrackCoverage.MAX_STEP_US);
     } else if (event instanceof DecoderLog.Sound sound) {
       decodedAudio.addFrame(sound.timestampUs(), TrackCoverage.MAX_STEP_US);
@@ -83,9 +88,11 @@ final class CompletenessCheck {
     TrackCoverage video = new TrackCoverage();
     TrackCoverage audio = new TrackCoverage();
     long refreshUs = 0;
+    boolean unflushed = false;
     for (RecordedPart part : parts) {
       PacketListing listing = PacketListing.listPackets(part.input());
       List<PacketTrack> pictures = addTracks(listing, listing.listVideoTracks(), video);
+      unflushed |= UNFLUSHED_CODECS.stream().anyMatch(listing::hasCodec);
       if (part.equals(parts.get(0)) && !pictures.isEmpty()) {
         refreshUs = pictures.get(0).measureRefreshUs(firstPictureUs);
       }
@@ -105,6 +112,9 @@ final class CompletenessCheck {
     long videoLossUs = video.measureLossUs(decodedVideo) - refreshUs;
     if (videoLossUs > MAX_VIDEO_LOSS_US) {
       return describeLoss(videoLossUs, "video that cannot be decoded, or is in a further track");
+    }
+    if (resized && unflushed && decodedVideo.getFrameCount() < video.getFrameCount()) {
+      return input.name() + " changes its picture size, before which ffmpeg discards a picture";
     }
     long audioLossUs = audio.measureLossUs(decodedAudio);
     return audioLossUs > MAX_AUDIO_LOSS_US
@@ -173,6 +183,9 @@ final class CompletenessCheck {
     // A file has been split by now, and the FlvDemuxer follows a further header.
     if (concatenated && file == null && !listing.getFormat().equals("flv")) {
       return " is a concatenation of files; download it, and publish the file";
+    }
+    if (listing.getFormat().equals("mpegts")) {
+      return TransportStreamCheck.findDefect(part);
     }
     // Damage leaves no gap at a file's end, or in AVI, whose timestamps count the frames.
     boolean shortened =

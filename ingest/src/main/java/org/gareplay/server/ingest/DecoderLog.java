@@ -126,8 +126,18 @@ final class DecoderLog {
   /** MPEG-TS has a new version of its list of tracks. */
   record ProgramChange() implements Event {}
 
-  /** The next raw picture; {@code framesPerSecond} is the nominal rate, or 0. */
-  record Picture(long timestampUs, ColourSpace colours, double framesPerSecond) implements Event {}
+  /**
+   * The next raw picture.
+   *
+   * @param framesPerSecond the nominal rate, or 0
+   * @param resized whether its size in the source differs from that of this process's previous one
+   */
+  record Picture(long timestampUs, ColourSpace colours, double framesPerSecond, boolean resized)
+      implements Event {
+    Picture(long timestampUs, ColourSpace colours, double framesPerSecond) {
+      this(timestampUs, colours, framesPerSecond, /* resized= */ false);
+    }
+  }
 
   /** The next samples of raw audio. */
   record Sound(long timestampUs, int sampleCount) implements Event {}
@@ -159,6 +169,8 @@ final class DecoderLog {
   private long timestampUs;
   private @Nullable String pixelFormat;
   private boolean highDefinition;
+  private String size = "";
+  private boolean resized;
   private String matrix = "";
   private String primaries = "";
 
@@ -313,7 +325,7 @@ final class DecoderLog {
           ColourSpace.fromTags(
               pixelFormat, highDefinition, matrix, primaries, token.group("transfer"));
       pixelFormat = null;
-      listener.accept(new Picture(timestampUs, colours, framesPerSecond));
+      listener.accept(new Picture(timestampUs, colours, framesPerSecond, resized));
     }
   }
 
@@ -324,6 +336,9 @@ final class DecoderLog {
       int width = Integer.parseInt(token.group("width"));
       int height = Integer.parseInt(token.group("height"));
       highDefinition = Math.min(width, height) > 576 || Math.max(width, height) >= 1280;
+      String previousSize = size;
+      size = width + "x" + height;
+      resized = !previousSize.isEmpty() && !previousSize.equals(size);
     } else if (nonce.equals(token.group("rate"))) {
       listener.accept(
           new Sound(

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,7 @@ final class PacketListing {
   private final List<String> videoIndexes = new ArrayList<>();
   private final List<String> audioIndexes = new ArrayList<>();
   private final Set<Defect> defects = ConcurrentHashMap.newKeySet();
+  private final Set<String> codecs = new HashSet<>();
   private long packetCount;
   private String format = "";
   private long declaredUs;
@@ -87,6 +89,11 @@ final class PacketListing {
   /** Returns the length of the file or the download, or 0. */
   long getByteCount() {
     return byteCount;
+  }
+
+  /** {@code name} is that of ffmpeg. */
+  boolean hasCodec(String name) {
+    return codecs.contains(name);
   }
 
   boolean hasDefect(Defect defect) {
@@ -132,7 +139,7 @@ final class PacketListing {
     arguments.addAll(
         formatArguments(
             "-of compact -show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,size,flags"
-                + ":stream=index,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
+                + ":stream=index,codec_name,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
     CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
     try (FfmpegProcess process =
         new FfmpegProcess(
@@ -185,6 +192,7 @@ final class PacketListing {
                   flags.contains("D")));
     } else if (line.startsWith("stream|") && line.contains("attached_pic=0")) {
       String index = fields.getOrDefault("index", "");
+      codecs.add(fields.getOrDefault("codec_name", ""));
       if (line.contains("codec_type=video") && !videoIndexes.contains(index)) {
         videoIndexes.add(index);
       } else if (line.contains("codec_type=audio") && !audioIndexes.contains(index)) {

@@ -27,6 +27,10 @@ final class TrackCoverage {
     }
   }
 
+  long getFrameCount() {
+    return frameCount;
+  }
+
   /** Adds {@code share} of another track. */
   void addCoverage(TrackCoverage other, double share) {
     coveredUs += Math.round(share * other.coveredUs);

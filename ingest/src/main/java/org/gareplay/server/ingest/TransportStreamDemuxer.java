@@ -35,6 +35,12 @@ final class TransportStreamDemuxer implements Demuxer {
 
   private static final int MAX_PES_BYTES = 1 << 17;
 
+  /**
+   * A part's audio gets this reserved PID. Its own may also be that of the part's video, which a
+   * splice without pictures has ended.
+   */
+  private static final int PART_AUDIO_PID = 0x0f;
+
   /** An incomplete PES packet that may be audio. */
   private static final class AudioUnit {
     private final Declaration declaration;
@@ -59,7 +65,9 @@ final class TransportStreamDemuxer implements Demuxer {
   private boolean scanning;
   private @Nullable Packet videoUnit;
   private byte[] programInfo = new byte[0];
+  private final SequenceTracker sequences = new SequenceTracker();
   private int stride;
+  private long damagedByteCount;
 
   TransportStreamDemuxer(Input input) {
     selector = new TrackSelector(input);
@@ -94,10 +102,7 @@ final class TransportStreamDemuxer implements Demuxer {
     ByteArrayOutputStream entries = new ByteArrayOutputStream();
     entries.writeBytes(video.declaration());
     entries.writeBytes(audio == null ? new byte[0] : audio.declaration());
-    int pmtPid = 0x1000;
-    while (pmtPid == video.track().id() || (audio != null && pmtPid == audio.track().id())) {
-      pmtPid++;
-    }
+    int pmtPid = video.track().id() == 0x1000 ? 0x1001 : 0x1000;
     return ProgramTables.createTables(
         pmtPid, video.track().id(), programInfo, entries.toByteArray());
   }
@@ -106,13 +111,18 @@ final class TransportStreamDemuxer implements Demuxer {
   @Override
   public Input adaptInput(Input input, @Nullable Track audio) {
     return audio != null && audio.codec().equals(MpegCodec.AAC_LATM.name())
-        ? input.withDecoderOptions(Input.listLatmOptions(Integer.toString(audio.id())))
+        ? input.withDecoderOptions(Input.listLatmOptions(Integer.toString(PART_AUDIO_PID)))
         : input;
   }
 
   @Override
   public boolean expectsAudio() {
     return selector.expectsAudio();
+  }
+
+  /** Returns the length of the bytes that were skipped where packets should have been. */
+  long getDamagedByteCount() {
+    return damagedByteCount;
   }
 
   /** Returns the distance between {@code count} packets from {@code offset}, or 0. */
@@ -143,8 +153,12 @@ final class TransportStreamDemuxer implements Demuxer {
       stream.reset();
     }
     int windowBytes = 2 * MAX_STRIDE + 4;
+    // A capture may start within a packet, and a splice may change the stride.
+    int maxSkippedCount = stride == 0 ? MAX_STRIDE : MAX_STRIDE - PACKET_BYTES + Integer.BYTES;
+    long earlierCount = damagedByteCount;
     stride = 0;
-    while (stride == 0) {
+    for (long skippedCount = 0; stride == 0; skippedCount++) {
+      damagedByteCount = earlierCount + (skippedCount > maxSkippedCount ? skippedCount : 0);
       stream.mark(windowBytes);
       if (stream.readUnsignedByte() == SYNC_BYTE) {
         stream.reset();
@@ -161,12 +175,12 @@ final class TransportStreamDemuxer implements Demuxer {
     return (packet[1] & 0x1f) << 8 | (packet[2] & 0xff);
   }
 
-  private static boolean startsUnit(byte[] packet) {
+  static boolean startsUnit(byte[] packet) {
     return (packet[1] & 0x40) != 0;
   }
 
   /** Returns the packet's length if it has no payload. */
-  private static int getPayloadOffset(byte[] packet) {
+  static int getPayloadOffset(byte[] packet) {
     int offset = (packet[3] & 0x20) == 0 ? 4 : 5 + (packet[4] & 0xff);
     return (packet[3] & 0x10) == 0 ? PACKET_BYTES : Math.min(PACKET_BYTES, offset);
   }
@@ -250,9 +264,16 @@ final class TransportStreamDemuxer implements Demuxer {
     MpegCodec codec = selector.recordCodec(declaration, found);
     boolean randomAccess = (packet[3] & 0x20) != 0 && packet[4] != 0 && (packet[5] & 0x40) != 0;
     programInfo = declaration.programInfo();
+    if (codec == MpegCodec.MPEG2_VIDEO) {
+      sequences.addPicture(packet, header.payloadOffset());
+    }
+    String sequenceSuffix = sequences.getChangeCount() == 0 ? "" : " " + sequences.getChangeCount();
     videoUnit =
         new Packet(
-            createTrack(declaration, codec, /* video= */ true),
+            new Track(
+                /* video= */ true,
+                declaration.pid(),
+                getCodecName(declaration, codec) + sequenceSuffix),
             createEntry(declaration, codec),
             packet,
             true,
@@ -286,15 +307,23 @@ final class TransportStreamDemuxer implements Demuxer {
     if (selector.selectsAudio(declaration)) {
       sink.addPacket(
           Packet.ofAudio(
-              createTrack(declaration, codec, /* video= */ false),
-              createEntry(declaration, codec),
-              unit.packets.toByteArray()));
+              new Track(/* video= */ false, pid, getCodecName(declaration, codec)),
+              setAudioPid(createEntry(declaration, codec).clone(), Integer.MAX_VALUE),
+              setAudioPid(unit.packets.toByteArray(), PACKET_BYTES)));
     }
   }
 
-  private static Track createTrack(
-      Declaration declaration, @Nullable MpegCodec codec, boolean video) {
-    return new Track(video, declaration.pid(), codec == null ? declaration.codec() : codec.name());
+  /** Changes packets, or a PMT's entry, which has its PID at the same offset. */
+  private static byte[] setAudioPid(byte[] bytes, int elementBytes) {
+    for (int offset = 0; offset < bytes.length; offset += elementBytes) {
+      bytes[offset + 1] &= (byte) 0xe0;
+      bytes[offset + 2] = PART_AUDIO_PID;
+    }
+    return bytes;
+  }
+
+  private static String getCodecName(Declaration declaration, @Nullable MpegCodec codec) {
+    return codec == null ? declaration.codec() : codec.name();
   }
 
   private static byte[] createEntry(Declaration declaration, @Nullable MpegCodec codec) {

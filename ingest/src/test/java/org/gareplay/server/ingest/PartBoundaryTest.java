@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The frames beside a splice of two MPEG streams of 30 frames each. */
 @Timeout(60)
@@ -36,14 +38,40 @@ class PartBoundaryTest {
         .endsWith(IntStream.range(0, 30).boxed().toArray(Integer[]::new));
   }
 
-  /** ffmpeg discards the picture that its deinterlacer holds when it rebuilds its filters. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void keepsTheLastFrameBeforeAChangeOfSize() throws IOException {
+  /** ffmpeg discards the pictures that a filter or its MPEG-2 decoder holds at such a change. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-f mpegts",
+        "-c:v mpeg2video -flags +ilme+ildct -f mpegts",
+        "-c:v mpeg2video -bf 2 -f mpegts",
+        "-c:v mpeg2video -c:a mp2 -f vob"
+      })
+  void keepsTheLastFrameBeforeAChangeOfSize(String options) throws IOException {
     assertThat(
             publishSplice(
-                "-output_ts_offset 1 -f mpegts", "-s 256x144 -output_ts_offset 2 -f mpegts"))
+                "-output_ts_offset 1 " + options, "-s 256x144 -output_ts_offset 2 " + options))
         .containsSubsequence(ALL_FRAMES);
+  }
+
+  @Test
+  void keepsTheLastFrameOfMpeg2BeforeAChangeOfAspectRatio() throws IOException {
+    assertThat(
+            publishSplice(
+                "-c:v mpeg2video -output_ts_offset 1 -f mpegts",
+                "-c:v mpeg2video -aspect 4:3 -output_ts_offset 2 -f mpegts"))
+        .containsSubsequence(28, 29, 0);
+  }
+
+  @Test
+  void failsIfTheDecoderDiscardsTheLastFrameBeforeAChangeOfSize() {
+    String options = "-c:v mpeg4 -bf 2 -f mpegts";
+
+    assertThatThrownBy(
+            () ->
+                publishSplice(
+                    "-output_ts_offset 1 " + options, "-s 256x144 -output_ts_offset 2 " + options))
+        .hasMessageContaining("changes its picture size");
   }
 
   private List<Integer> publishSplice(String firstOptions, String secondOptions)

@@ -77,13 +77,7 @@ class SplicePropertyTest {
 
     Path output = TestVideos.saveRecording(directory, recording);
     List<Integer> frames = NumberedVideo.readFrameIndexes(output).stream().distinct().toList();
-    assertThat(frames)
-        .as(description)
-        .isEqualTo(
-            source.getFrames().stream()
-                .filter(
-                    frame -> frames.contains(frame) || !source.getOptionalFrames().contains(frame))
-                .toList());
+    assertThat(frames).as(description).isEqualTo(source.getFrames());
     List<Integer> windows = identifyTones(output);
     assertThat(source.getTones())
         .as("%s has the tones %s", description, windows)

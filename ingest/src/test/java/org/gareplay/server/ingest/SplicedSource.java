@@ -92,10 +92,6 @@ final class SplicedSource {
   private final List<Integer> tones = new ArrayList<>();
   private final List<Integer> edgeTones = new ArrayList<>();
   private final List<String> description = new ArrayList<>();
-  private final List<Integer> optionalFrames = new ArrayList<>();
-  private final List<Integer> optionalTones = new ArrayList<>();
-  private String previousCodec = "";
-  private String previousSize = "";
   private boolean wellFormed = true;
   private final Path file;
 
@@ -126,14 +122,9 @@ final class SplicedSource {
     return frames;
   }
 
-  /** Returns the two frames that ffmpeg can lose before each change of size within a track. */
-  List<Integer> getOptionalFrames() {
-    return optionalFrames;
-  }
-
-  /** Returns the slots that have sound, except each that follows optional frames. */
+  /** Returns the slots that have sound. */
   List<Integer> getTones() {
-    return tones.stream().filter(slot -> !optionalTones.contains(slot)).toList();
+    return tones;
   }
 
   /** Returns whether the slot is the first or the last of a piece. */
@@ -164,14 +155,6 @@ final class SplicedSource {
     boolean paused = container != Container.MPEG_PS && random.nextInt(4) == 0;
     String codec = choose(container.videoCodecs);
     String size = choose(List.of("160x90", "256x144"));
-    if (codec.split(" ", 2)[0].equals(previousCodec)
-        && !size.equals(previousSize)
-        && container.hasOneDecoder()) {
-      optionalFrames.addAll(frames.subList(frames.size() - 2, frames.size()));
-      optionalTones.add(firstSlot);
-    }
-    previousCodec = codec.split(" ", 2)[0];
-    previousSize = size;
     String options =
         "-c:v %s -c:a %s -ac %s -ar %s -s %s -output_ts_offset %sms %s -f %s"
             .formatted(
