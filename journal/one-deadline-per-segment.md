@@ -29,7 +29,7 @@ Edges no longer report deadlines. In simulations of one cluster with 200 ms segm
   limited to one or two current syncs plus the round trip.
 - **An estimate may be too long.** When disks recovered from 695 ms syncs, the deadlines of the backlog lay 1.3 s beyond the publication plus the delay, and campaign seed 514283
   had 2,394 late outcomes; da272c7e holds on it. A segment now waits until 50 ms before its expected publication. `TimelineTest.shouldNotLengthenThePlayoutDelayWhenSlowDisksRecover` covers it.
-  That wait also applies to an inherited segment whose deadline is already final, which does not need it. Omitting its entry in `expectedPublicationsMs` should fix that; it is untried.
+  That wait at first also delayed a segment whose deadline an earlier leader had chosen, by up to two syncs after a failover. Such a segment now has no expected publication.
 
 ## Cost
 

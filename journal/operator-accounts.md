@@ -18,8 +18,18 @@ change is its removal: copies then merge in any order, and a removal always wins
 fails after a restore, which repeats versions. The price is that a role cannot change, removed accounts stay
 for good, and an addition that never committed can be carried as an account whose token nobody has.
 
-A backup that is restored where no later directory survives revives the accounts that were removed after it. Voiding
-all accounts at a restore would prevent that, but would lock out every operator and feed during a recovery.
+## Restores
+
+A backup lacks the removals that followed it, so a restore onto fresh disks revived those accounts.
+
+| Option | Verdict |
+|---|---|
+| Void all accounts | Safe, but every operator and feed needs a new token during a recovery. |
+| Trust a directory that `match new` has left | It proves nothing: its host may have been down when the account was removed, and that host is the likeliest to survive. |
+| Suspend all until an admin confirms them | Chosen. One command, and the tokens stay. |
+
+A revision that only rises keeps copies mergeable; odd means suspended. Each replica derives the suspensions from the restore's entry, and treats them as carried state,
+so no request passes before the log has them. `match new` derives them too, for a directory that was restored and never started.
 
 ## The audit log
 

@@ -30,6 +30,12 @@ The count of withheld segments was first kept in each replica's memory. Its test
 
 The default spool lies beside the venue file. With the default `venue.json` that is the old path, so `match new spool/live` keeps working, and two venues on one host do not share a spool, as they would in a per-user directory.
 
+## Fans' cameras
+
+A feed has only arrival times. Its host dropped each chunk that an estimate placed in a stop, and the leader discarded each that arrived during one, although a slow uplink delivers older video.
+The host now gives such a chunk the log index 0 as its receipt, so the leader's rule for estimates withholds it, also after a restart, and the spool's format stays.
+The recording's start would bound the capture from below and spare the operator a decision for video well inside a stop, but nothing makes a client start its recording after the request.
+
 ## Costs and limits
 
 - A chunk has 12 more bytes in the spool, and a saved segment one more in the log.

@@ -2,6 +2,7 @@ package org.gareplay.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.gareplay.server.message.Names;
 import picocli.CommandLine.Command;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Spec;
 /** The {@code operator} command. */
 @Command(
     name = "operator",
-    description = "Add, list or remove operators' accounts, or print the audit log.")
+    description = "Add, list, confirm or remove operators' accounts, or print the audit log.")
 final class OperatorCommand {
   @Spec private CommandSpec spec;
 
@@ -45,6 +46,19 @@ final class OperatorCommand {
   void removeOperator(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
       throws IOException {
     api.connect().sendRequest("DELETE", "operators/" + Names.checkOperatorName(name), null);
+  }
+
+  @Command(
+      name = "confirm",
+      description = "Let accounts work again after a restore has suspended them.")
+  void confirmOperators(
+      @Mixin OriginApiOptions api,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
+      throws IOException {
+    names.forEach(Names::checkOperatorName);
+    for (String name : names) {
+      api.connect().sendRequest("POST", "operators/" + name + "/confirm", null);
+    }
   }
 
   @Command(

@@ -96,6 +96,7 @@ class OperatorCommandTest {
 
     try (OriginServer server = deployment.startOrigin(moved)) {
       assertThat(runSuccessfully("operator", "list")).hasLineCount(2).contains("kept", "later");
+      runSuccessfully("operator", "confirm", "kept");
       runSuccessfully("clip", "list", kept);
       assertThat(deployment.runCommand("clip", "list", removed).error())
           .contains("has been removed");
@@ -103,8 +104,30 @@ class OperatorCommandTest {
     Path empty = directory.resolve("empty");
     runPlainCommand("match", "restore", keys, backup, "--data=" + empty);
     try (OriginServer server = deployment.startOrigin(empty)) {
+      assertSuspended(removed);
+      assertSuspended(kept);
+      runSuccessfully("operator", "confirm", "kept");
+      runSuccessfully("clip", "list", kept);
+      assertThat(runSuccessfully("operator", "list"))
+          .containsSubsequence("kept", "removed", "\"suspended\":true")
+          .containsOnlyOnce("suspended");
+    }
+    runPlainCommand("match", "new", empty.toString());
+    try (OriginServer server = deployment.startOrigin(empty)) {
+      assertSuspended(removed);
       runSuccessfully("clip", "list", kept);
     }
+    Path neverStarted = directory.resolve("never-started");
+    runPlainCommand("match", "restore", keys, backup, "--data=" + neverStarted);
+    runPlainCommand("match", "new", neverStarted.toString());
+    try (OriginServer server = deployment.startOrigin(neverStarted)) {
+      assertSuspended(removed);
+    }
+  }
+
+  private void assertSuspended(String tokenOption) {
+    assertThat(deployment.runCommand("clip", "list", tokenOption).error())
+        .contains("is suspended", "operator confirm");
   }
 
   /** Returns the option that selects the new account. */

@@ -329,7 +329,9 @@ public final class ApiRouter {
       if (account != null && account.removed()) {
         throw createTokenError(context, "the operator has been removed");
       }
-      return account == null ? Caller.UNVERIFIED : Caller.forAccount(account);
+      return account == null || account.isSuspended()
+          ? Caller.UNVERIFIED
+          : Caller.forAccount(account);
     }
     Ticket ticket;
     try {
@@ -352,7 +354,12 @@ public final class ApiRouter {
       throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has not begun yet");
     }
     if (caller.equals(Caller.UNVERIFIED)) {
-      throw createTokenError(context, INVALID_TOKEN_MESSAGE);
+      Account account = replica.findAccount(Account.hashToken(readToken(context)));
+      throw createTokenError(
+          context,
+          account != null && account.isSuspended()
+              ? account.describeSuspension()
+              : INVALID_TOKEN_MESSAGE);
     }
     Account.Role requiredRole = RouteRoles.getRequiredRole(getRoute(context));
     if (role != null && !role.includes(requiredRole)) {

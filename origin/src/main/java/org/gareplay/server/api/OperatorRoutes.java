@@ -13,7 +13,7 @@ import org.gareplay.server.origin.state.AuditLog;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
-/** Adds, lists and removes operators' accounts, and serves the audit log. */
+/** Adds, lists, confirms and removes operators' accounts, and serves the audit log. */
 public final class OperatorRoutes {
   private static final int SECRET_BYTES = 32;
 
@@ -22,7 +22,11 @@ public final class OperatorRoutes {
   /** {@code token} is only in the answer that creates the account. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record OperatorView(
-      String name, String role, @Nullable String createdAt, @Nullable String token) {}
+      String name,
+      String role,
+      @Nullable String createdAt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean suspended,
+      @Nullable String token) {}
 
   record OperatorList(List<OperatorView> operators) {}
 
@@ -43,12 +47,13 @@ public final class OperatorRoutes {
     router.addOperatorRoute("GET operators", this::listOperators);
     router.addOperatorRoute("POST operators", this::addOperator);
     router.addOperatorRoute("DELETE operators/{name}", this::removeOperator);
+    router.addOperatorRoute("POST operators/{name}/confirm", this::confirmOperator);
     router.addOperatorRoute("GET audit", this::listAuditEntries);
   }
 
   private static void sendSession(Context context) {
     Caller caller = ApiRouter.getCaller(context);
-    context.json(new OperatorView(caller.getName(), caller.getRoleLabel(), null, null));
+    context.json(new OperatorView(caller.getName(), caller.getRoleLabel(), null, false, null));
   }
 
   private void listOperators(Context context) {
@@ -82,11 +87,17 @@ public final class OperatorRoutes {
     listOperators(context);
   }
 
+  private void confirmOperator(Context context) {
+    replica.executeCommand(new Command.ConfirmAccount(context.pathParam("name")));
+    listOperators(context);
+  }
+
   private static OperatorView describeAccount(Account account, @Nullable String token) {
     return new OperatorView(
         account.name(),
         account.role().getLabel(),
         Timestamps.formatTime(account.createdAtMs()),
+        account.isSuspended(),
         token);
   }
 

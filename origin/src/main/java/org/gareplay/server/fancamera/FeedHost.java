@@ -217,11 +217,11 @@ final class FeedHost implements AutoCloseable {
       String name = FeedSpool.getFeedName(directory);
       try {
         replica.awaitCurrent();
-        if (isHostedHere(name, listOpenClips())) {
-          try (FeedSpool spool = new FeedSpool(replica, directory)) {
+        if (isHostedHere(name, listOpenClips()) || !WithheldFiles.listFiles(directory).isEmpty()) {
+          try (FeedSpool spool = FeedSpool.reopen(replica, directory)) {
             spool.awaitSaved(watchdog::isShutdown);
           }
-        } else if (WithheldFiles.listFiles(directory).isEmpty()) {
+        } else {
           Directories.deleteRecursively(directory);
         }
       } catch (CommandException unavailable) {

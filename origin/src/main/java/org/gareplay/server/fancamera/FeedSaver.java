@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.api.RecordingReader;
 import org.gareplay.server.ingest.UploadCamera;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -176,22 +177,21 @@ final class FeedSaver {
       behind = true;
       return !cancelled;
     }
-    StopFilter stops = new StopFilter(replica, name);
+    CaptureEstimator captures = new CaptureEstimator(replica, name);
     if (!live) {
-      stops.setInitialAge(estimateAgeMs(source) + first.getDurationMs());
+      captures.setInitialAge(estimateAgeMs(source) + first.getDurationMs());
     }
-    try (FeedSpool spool =
-        new FeedSpool(replica, FeedSpool.createDirectory(replica.getOptions(), name))) {
+    try (FeedSpool spool = FeedSpool.create(replica, name)) {
       currentSpool = spool;
       CaptureChunk chunk = first;
       while (chunk != null) {
         long ageMs = live ? 0 : estimateAgeMs(source);
         behind = ageMs > 0;
-        CaptureChunk admitted = stops.filterChunk(chunk);
+        CaptureContext context = captures.estimateContext(chunk);
         // The next host transcodes the interrupted segment whole.
-        if (admitted != null && !replicaStopping) {
+        if (!replicaStopping) {
           boolean endOfFeed = chunk.getDurationMs() == 0 && lastRecording.getAsBoolean();
-          spool.addChunk(admitted, source.getSegmentToken(), endOfFeed, ageMs);
+          spool.addChunk(chunk, source.getSegmentToken(), context, endOfFeed, ageMs);
         }
         chunk = chunk.isEndOfSegment() && !approved.getAsBoolean() ? null : readChunk(source);
       }

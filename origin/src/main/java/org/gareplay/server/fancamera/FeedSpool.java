@@ -9,10 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
@@ -38,8 +41,8 @@ final class FeedSpool implements AutoCloseable {
   private final AtomicLong savedMs = new AtomicLong();
   private boolean obsolete;
 
-  /** Opens a directory of {@link #createDirectory} or {@link #listDirectories}. */
-  FeedSpool(OriginReplica replica, Path directory) throws IOException {
+  private FeedSpool(OriginReplica replica, Path directory, Consumer<Publisher> initializer)
+      throws IOException {
     this.replica = replica;
     this.directory = directory;
     name = getFeedName(directory);
@@ -51,11 +54,18 @@ final class FeedSpool implements AutoCloseable {
             name,
             Clip.Feed.FORMAT,
             directory,
-            manifest -> savedMs.addAndGet(manifest.durationMs()));
+            manifest -> savedMs.addAndGet(manifest.durationMs()),
+            initializer);
   }
 
-  static Path createDirectory(OriginOptions options, String name) throws IOException {
-    return Files.createTempDirectory(Files.createDirectories(getParent(options)), name + ".");
+  static FeedSpool create(OriginReplica replica, String name) throws IOException {
+    Path parent = Files.createDirectories(getParent(replica.getOptions()));
+    return new FeedSpool(replica, Files.createTempDirectory(parent, name + "."), publisher -> {});
+  }
+
+  /** Opens a directory of {@link #listDirectories}, to send and report what it holds. */
+  static FeedSpool reopen(OriginReplica replica, Path directory) throws IOException {
+    return new FeedSpool(replica, directory, Publisher::setDrainOnly);
   }
 
   static List<Path> listDirectories(OriginOptions options) throws IOException {
@@ -75,7 +85,13 @@ final class FeedSpool implements AutoCloseable {
     return options.dataDirectory().resolve("gareplay-feeds");
   }
 
-  void addChunk(CaptureChunk chunk, long segmentToken, boolean endOfFeed, long ageMs) {
+  void addChunk(
+      CaptureChunk chunk,
+      long segmentToken,
+      CaptureContext context,
+      boolean endOfFeed,
+      long ageMs) {
+    publisher.setCaptureContext(context);
     publisher.setSegmentToken(segmentToken);
     publisher.addChunk(chunk, endOfFeed, 1000 * ageMs);
   }
@@ -134,6 +150,9 @@ final class FeedSpool implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    if (obsolete && publisher.getWithheldCount() > 0) {
+      publisher.awaitReported();
+    }
     publisher.close();
     // Only an operator deletes withheld segments.
     if (obsolete && publisher.getWithheldCount() == 0) {

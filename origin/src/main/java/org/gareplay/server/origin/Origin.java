@@ -6,6 +6,7 @@ import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.entry.AccessBackup;
@@ -263,6 +264,17 @@ public final class Origin {
             .wasStopped(stream, time.getNowMs() - durationMs, Long.MAX_VALUE);
   }
 
+  /**
+   * Returns the context of video that was captured at most {@code maxAgeMs} ago. Its log index
+   * precedes the end of each stop that may overlap the capture.
+   */
+  public CaptureContext findCaptureContext(String stream, long maxAgeMs) {
+    return new CaptureContext(
+        CaptureContext.Source.CURRENT_RUN,
+        state.getDirectory().matchId(),
+        wasStoppedWithin(stream, maxAgeMs) ? 0 : log.getAppliedIndex());
+  }
+
   /** Returns an unused stream id for {@link Upload#createCommands}. */
   public int drawStreamId() {
     return commands.drawStreamId();
@@ -342,7 +354,9 @@ public final class Origin {
     if (barrier.isLagging()) {
       return barrier.describeLag();
     }
-    return state.getAccess().isReady() ? null : "the match has not begun yet";
+    return state.getAccess().isReady() && log.hasAppliedRestores()
+        ? null
+        : "the match has not begun yet";
   }
 
   private boolean hasPublisher(String stream) {

@@ -20,6 +20,7 @@ import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginStatus;
@@ -187,11 +188,11 @@ public final class OriginReplica implements AutoCloseable {
         callOrigin((nowUs, result) -> result.complete(origin.getWallTimeMs(nowUs))));
   }
 
-  /** Blocks; see {@link Origin#wasStoppedWithin}. */
-  public boolean wasStoppedWithin(String stream, long durationMs) {
-    return NodeRunner.<Boolean>awaitResult(
+  /** Blocks; see {@link Origin#findCaptureContext}. */
+  public CaptureContext findCaptureContext(String stream, long maxAgeMs) {
+    return NodeRunner.<CaptureContext>awaitResult(
         callOrigin(
-            (nowUs, result) -> result.complete(origin.wasStoppedWithin(stream, durationMs))));
+            (nowUs, result) -> result.complete(origin.findCaptureContext(stream, maxAgeMs))));
   }
 
   /** Blocks; returns an unused stream id for {@link Upload#createCommands}. */

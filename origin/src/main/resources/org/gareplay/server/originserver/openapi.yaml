@@ -542,6 +542,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Operators"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/operators/{name}/confirm:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: confirmOperator
+      summary: Let an account work again after a restore has suspended it.
+      responses:
+        "200": {$ref: "#/components/responses/Operators"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/audit:
     get:
       operationId: listAuditEntries
@@ -766,6 +774,7 @@ components:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         created_at: {type: string, format: date-time}
+        suspended: {type: boolean, description: Present from a restore until the confirmation.}
         token: {type: string}
     Status:
       type: object

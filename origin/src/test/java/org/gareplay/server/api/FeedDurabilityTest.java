@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,10 @@ import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.origin.entry.WithheldSegments;
+import org.gareplay.server.publisher.PublisherClient;
+import org.gareplay.server.publisher.SpoolPaths;
+import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
@@ -177,7 +182,7 @@ class FeedDurabilityTest {
   }
 
   @Test
-  void shouldDiscardABacklogThatWasFilmedDuringAStop() throws Exception {
+  void shouldWithholdABacklogThatMayHaveBeenFilmedDuringAStop() throws Exception {
     int offset = VIDEO.length * 5 / 8;
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, offset))).isEqualTo(200);
     waitUntil(() -> countSavedSegments() > 0);
@@ -189,6 +194,41 @@ class FeedDurabilityTest {
     assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
     assertThat(origins.requestAsOperator(0, "GET streams").findPath("duration_ms").asInt())
         .isLessThanOrEqualTo(4000);
+
+    int savedCount = (int) countSavedSegments();
+    Path spool = awaitWithheldSpool(SEGMENT_COUNT - savedCount);
+    try (PublisherClient release =
+        PublisherClient.startRelease(origins.venue, origins.keys, name, spool, manifest -> {})) {
+      assertThat(release.awaitDrained(Duration.ofSeconds(60))).isTrue();
+      assertThat(release.awaitReported()).isTrue();
+    }
+    waitUntil(() -> countSavedSegments() == SEGMENT_COUNT);
+    waitUntil(() -> listWithheldSegments().isEmpty());
+  }
+
+  @Test
+  void shouldWithholdVideoThatArrivesDuringAStop() throws Exception {
+    origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    assertThat(sendPiece(0, VIDEO)).isEqualTo(200);
+    assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
+
+    assertThat(countSavedSegments()).isZero();
+    awaitWithheldSpool(SEGMENT_COUNT);
+  }
+
+  private List<WithheldSegments> listWithheldSegments() {
+    return origins.servers[0].getReplica().getStatus().ingest().withheld();
+  }
+
+  private Path awaitWithheldSpool(int expectedCount) throws Exception {
+    Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
+    assertThat(Directories.listEntries(spools)).hasSize(1);
+    Path spool = Directories.listEntries(spools).get(0);
+    assertThat(WithheldFiles.listFiles(spool)).hasSize(expectedCount);
+    List<WithheldSegments> expected =
+        List.of(new WithheldSegments(name, SpoolPaths.describeLocation(spool), expectedCount));
+    waitUntil(() -> listWithheldSegments().equals(expected));
+    return spool;
   }
 
   private void waitUntilPreviewAge(long ageMs) throws Exception {

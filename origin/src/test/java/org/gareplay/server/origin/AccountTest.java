@@ -127,8 +127,38 @@ class AccountTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldNeverAcceptAnAccountThatWasRemovedAfterTheRestoredBackup(int slowId) {
+    cluster.advanceMs(5000);
+    addAnna();
+    SimulatedDisk backup = cluster.copyDisk(cluster.getLeaderId());
+    int backupId = cluster.getLeaderId();
+    execute(new Command.RemoveAccount("anna"), Actor.ADMIN_TOKEN).requireOk();
+    cluster.crashNode(VirtualCluster.PUBLISHER);
+    cluster.crashNode(VirtualCluster.EDGE);
+    backup.appendBytes("restored", new byte[] {1});
+    IntStream.range(0, 3)
+        .forEach(id -> cluster.replaceDisk(id, id == backupId ? backup : new SimulatedDisk()));
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.nodes.get(slowId).fsyncUs = 200_000;
+
+    List<CommandResult> results = new ArrayList<>();
+    for (int stepCount = 0; stepCount < 200; stepCount++) {
+      for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
+        Command command = new Command.RemoveAccount("nobody");
+        node.scheduleCall(
+            cluster.nowUs,
+            () -> node.origin.submitCommand(cluster.nowUs, command, ANNA_ACTOR, results::add));
+      }
+      cluster.advanceMs(50);
+    }
+
+    assertThat(results).extracting(CommandResult::status).containsOnly(Status.FORBIDDEN);
+  }
+
   private static Account createAccount(String name) {
-    return new Account(Account.hashToken(name), name, Account.Role.EDITOR, 1, false);
+    return new Account(Account.hashToken(name), name, Account.Role.EDITOR, 1, 0, false);
   }
 
   private void addAnna() {

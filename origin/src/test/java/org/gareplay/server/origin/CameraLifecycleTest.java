@@ -71,6 +71,27 @@ class CameraLifecycleTest {
   }
 
   @Test
+  void shouldPublishAFanCamerasWithheldVideoAfterItIsArchived() {
+    startFanCamera();
+    executeCommand(new Command.SetStreamStopped("live", true));
+    cluster.advanceMs(4000);
+    cluster.capturing = false;
+    cluster.advanceMs(3000);
+    int expectedCount = cluster.acknowledged.size() + cluster.publisher.getWithheldSegmentCount();
+    cluster.crashNode(PUBLISHER);
+    executeCommand(new Command.SetStreamStopped("live", false));
+    executeCommand(new Command.EndFeed("live", new Clip.Feed(-1, "stopped")));
+    cluster.advanceMs(910_000);
+    assertThat(getLiveStream()).isNull();
+
+    cluster.releasing = true;
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.acknowledged).hasSize(expectedCount).hasSameSizeAs(cluster.capturedHashes);
+  }
+
+  @Test
   void shouldKeepAStoppedFanCamerasReplaysHiddenWhenItEnds() {
     startFanCamera();
     executeCommand(new Command.SetStreamStopped("live", true));

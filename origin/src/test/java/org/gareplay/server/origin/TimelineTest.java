@@ -354,6 +354,34 @@ class TimelineTest extends ShortSegmentFixture {
     assertThat(cluster.edge.clipEntries).hasSize(1);
   }
 
+  @Test
+  void shouldPublishAFinalDeadlineAsSoonAsTheNextLeaderServesOnSlowDisks() {
+    int leaderId = cluster.getLeaderId();
+    cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 300_000);
+    cluster.advanceMs(5000);
+    setCut(leaderId, EDGE, true);
+    cluster.messageFilter = (receiverId, message) -> receiverId != EDGE;
+    int publishedCount = cluster.published.size();
+    while (cluster.published.size() == publishedCount) {
+      cluster.runNextEvent();
+    }
+    SegmentId segment = cluster.listTopManifests().get(publishedCount / 2).segment();
+    // A ping tells the followers that the deadline is final, before the log records it.
+    cluster.dataBlockedSenderId = leaderId;
+    cluster.advanceMs(110);
+    cluster.crashNode(leaderId);
+    cluster.messageFilter = (receiverId, message) -> true;
+    MatchState match = cluster.getOrigin((leaderId + 1) % 3).getMatch();
+    assertThat(match.hasKnownDeadline(segment)).isTrue();
+    cluster.published.remove(segment);
+    int timelineCount = cluster.timelines.size();
+    while (cluster.timelines.size() == timelineCount) {
+      cluster.runNextEvent();
+    }
+
+    assertThat(cluster.published).containsKey(segment);
+  }
+
   /** The leader publishes one more segment, after which no message reaches a replica. */
   private void loseNextDeadline(boolean powerLost) {
     int leaderId = cluster.getLeaderId();

@@ -73,6 +73,7 @@ public final class Publisher {
   private String lastRefusalReason = "";
   private OriginMessage.Title title = OriginMessage.Title.NONE;
   private long segmentToken;
+  private @Nullable CaptureContext captureContext;
   private boolean drainOnly;
   private boolean diskFull;
   private boolean standby;
@@ -124,6 +125,11 @@ public final class Publisher {
    */
   public void setSegmentToken(long token) {
     segmentToken = token;
+  }
+
+  /** Replaces the latest receipt as the context of the next chunks, which were captured earlier. */
+  public void setCaptureContext(CaptureContext context) {
+    captureContext = context;
   }
 
   /** Tells the operator whether a backup input replaces the camera. */
@@ -182,8 +188,10 @@ public final class Publisher {
           new Spool.CaptureTime(
               capturedAtMs,
               capturedAtUs,
-              new CaptureContext(
-                  CaptureContext.Source.CURRENT_RUN, receipt.matchId(), receipt.index())),
+              captureContext != null
+                  ? captureContext
+                  : new CaptureContext(
+                      CaptureContext.Source.CURRENT_RUN, receipt.matchId(), receipt.index())),
           endOfFeed,
           format,
           segmentToken != 0 ? segmentToken : ensureStarted(nowUs).nextLong() | 1);

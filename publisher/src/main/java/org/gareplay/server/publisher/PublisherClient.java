@@ -21,6 +21,7 @@ import java.util.function.Function;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.message.OriginMessage.Refusal.Action;
 import org.gareplay.server.storage.Directories;
@@ -217,6 +218,11 @@ public final class PublisherClient implements AutoCloseable {
   /** See {@link Publisher#setSegmentToken}. */
   public void setSegmentToken(long token) {
     runner.submitEvent(nowUs -> publisher.setSegmentToken(token));
+  }
+
+  /** See {@link Publisher#setCaptureContext}. */
+  public void setCaptureContext(CaptureContext context) {
+    runner.submitEvent(nowUs -> publisher.setCaptureContext(context));
   }
 
   /** See {@link Publisher#setOnBackup}. */

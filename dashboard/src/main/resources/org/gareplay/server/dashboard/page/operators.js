@@ -11,9 +11,12 @@ let cursor = null;
 
 const formatTime = (time) => new Date(time).toLocaleString();
 
-function createOperatorRow({ name, role, created_at: createdAt }) {
-  const removeOperator = () => confirm(`Remove ${name}? The token stops working for good.`) && sendRequest('DELETE', `origin/operators/${encodeURIComponent(name)}`);
-  return createElement('li', 'row', createDescription(name, `${role} · since ${formatTime(createdAt)}`), createButton('Remove', removeOperator));
+function createOperatorRow({ name, role, created_at: createdAt, suspended }) {
+  const path = `origin/operators/${encodeURIComponent(name)}`;
+  const removeOperator = () => confirm(`Remove ${name}? The token stops working for good.`) && sendRequest('DELETE', path);
+  const detail = `${role} · since ${formatTime(createdAt)}${suspended ? ' · suspended by a restore' : ''}`;
+  const confirmButtons = suspended ? [createButton('Confirm', () => sendRequest('POST', `${path}/confirm`))] : [];
+  return createElement('li', 'row', createDescription(name, detail), ...confirmButtons, createButton('Remove', removeOperator));
 }
 
 function createAuditRow(item) {

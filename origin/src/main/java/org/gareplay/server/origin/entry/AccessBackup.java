@@ -112,7 +112,7 @@ public final class AccessBackup {
     added.accounts().forEach(this::addAccount);
   }
 
-  private void addAccount(Account account) {
+  void addAccount(Account account) {
     Account held = accountsByTokenHash.get(account.tokenHash());
     if (account.supersedes(held)) {
       accountsByTokenHash.put(account.tokenHash(), account);

@@ -11,17 +11,19 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operator's account. Its token identifies it, and its only change is its removal, so copies
- * from different logs can be merged in any order.
+ * An operator's account. Its token identifies it, its revision only rises, and its removal is
+ * final, so copies from different logs can be merged in any order.
  *
  * @param createdAtMs wall-clock time
+ * @param revision odd while the account is suspended: from a restore until its confirmation
  */
-public record Account(Sha256 tokenHash, String name, Role role, long createdAtMs, boolean removed) {
+public record Account(
+    Sha256 tokenHash, String name, Role role, long createdAtMs, int revision, boolean removed) {
   /** Includes the removed accounts, which are kept so that no older copy revives them. */
   public static final int MAX_COUNT = 10_000;
 
   /** The size of the largest encoded account. */
-  static final int MAX_BYTES = 100;
+  static final int MAX_BYTES = 104;
 
   private static final String TOKEN_PREFIX = "operator-";
   private static final Pattern TOKEN = Pattern.compile(TOKEN_PREFIX + "[0-9a-f]{64}");
@@ -66,11 +68,28 @@ public record Account(Sha256 tokenHash, String name, Role role, long createdAtMs
 
   /** Returns whether this is a later state than {@code held}, another copy of the same account. */
   public boolean supersedes(@Nullable Account held) {
-    return held == null || (removed && !held.removed);
+    return held == null || (!held.removed && (removed || revision > held.revision));
   }
 
   public Account asRemoved() {
-    return new Account(tokenHash, name, role, createdAtMs, true);
+    return new Account(tokenHash, name, role, createdAtMs, revision, true);
+  }
+
+  public boolean isSuspended() {
+    return revision % 2 == 1;
+  }
+
+  public String describeSuspension() {
+    return "operator \"%s\" is suspended since a restore, until an admin runs 'operator confirm'"
+        .formatted(name);
+  }
+
+  public Account asSuspended() {
+    return new Account(tokenHash, name, role, createdAtMs, revision | 1, removed);
+  }
+
+  public Account asConfirmed() {
+    return new Account(tokenHash, name, role, createdAtMs, revision + revision % 2, removed);
   }
 
   static Account readFrom(WireReader in) {
@@ -79,11 +98,12 @@ public record Account(Sha256 tokenHash, String name, Role role, long createdAtMs
         in.readString(),
         Role.parseRole(in.readString()),
         in.readInt64(),
+        in.readInt32(),
         in.readBoolean());
   }
 
   static void writeAccount(WireWriter out, Account account) {
     account.tokenHash.writeTo(out).writeString(account.name).writeString(account.role.getLabel());
-    out.writeInt64(account.createdAtMs).writeBoolean(account.removed);
+    out.writeInt64(account.createdAtMs).writeInt32(account.revision).writeBoolean(account.removed);
   }
 }

@@ -2,10 +2,11 @@ package org.gareplay.server.origin.entry;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -87,16 +88,24 @@ public record CarriedAccess(
     AccessBackup backup = new AccessBackup(disk, earlier.resetPhoneIds);
     backup.addRestrictions(earlier);
     backup.addRestrictions(new CarriedAccess(StoredLog.isDamaged(disk), Set.of()));
-    AtomicLong pendingRestoreId =
-        new AtomicLong(earlier.resetPhoneIds.isEmpty() ? 0 : StoredLog.readRestoreId(disk));
+    long restoreId = StoredLog.readRestoreId(disk);
+    AtomicBoolean restorePending = new AtomicBoolean(restoreId != 0);
+    // The last restore suspends these, which the log may not show yet.
+    List<Account> restoredAccounts = new ArrayList<>(restoreId == 0 ? List.of() : earlier.accounts);
     StoredLog.visitPayloads(
         disk,
         payload -> {
           Change change = MatchEntry.parseChange(payload);
-          pendingRestoreId.compareAndSet(change.requestId(), 0);
+          if (change.requestId() == restoreId) {
+            restorePending.set(false);
+          }
+          if (restorePending.get()) {
+            restoredAccounts.addAll(change.accounts());
+          }
           backup.addChange(change);
         });
-    if (pendingRestoreId.get() != 0) {
+    restoredAccounts.forEach(account -> backup.addAccount(account.asSuspended()));
+    if (restorePending.get()) {
       backup.markRestored();
     }
     return backup.collectRestrictions();

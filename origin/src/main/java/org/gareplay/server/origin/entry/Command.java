@@ -44,7 +44,8 @@ public sealed interface Command {
               OriginMessage.readChunk(in));
       case 4 -> new AddClip(Clip.readFrom(in));
       case 5 -> new ModerateClip(in.readString(), in.readBoolean());
-      case 6 -> new ConfigureStream(in.readString(), StreamFormats.readFormat(in));
+      case 6 ->
+          new ConfigureStream(in.readString(), StreamFormats.readFormat(in), in.readBoolean());
       case 7 -> new SetStreamStopped(in.readString(), in.readBoolean());
       case 8 -> new RankStreams(in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString));
       case 9 -> new RemoveStream(in.readString());
@@ -80,6 +81,7 @@ public sealed interface Command {
               in.readString(), Account.Role.parseRole(in.readString()), Sha256.readFrom(in));
       case 43 -> new RemoveAccount(in.readString());
       case 44 -> new MergeAccounts(in.readList(MergeAccounts.MAX_COUNT, Account::readFrom));
+      case 45 -> new ConfirmAccount(in.readString());
       default -> throw new UnknownTypeException("command", typeCode);
     };
   }
@@ -382,15 +384,24 @@ public sealed interface Command {
     }
   }
 
-  /** Sets the format of a live stream, and adds it with the lowest rank if it is new. */
-  record ConfigureStream(String stream, StreamFormat format) implements Command {
+  /**
+   * Sets the format of a live stream, and adds it with the lowest rank if it is new.
+   *
+   * @param releasing whether an operator publishes withheld video, which an archived feed takes
+   */
+  record ConfigureStream(String stream, StreamFormat format, boolean releasing) implements Command {
     public ConfigureStream {
       Names.checkStreamName(stream);
     }
 
+    public ConfigureStream(String stream, StreamFormat format) {
+      this(stream, format, /* releasing= */ false);
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
-      StreamFormats.writeFormat(writer.writeInt8(6).writeString(stream), format);
+      StreamFormats.writeFormat(writer.writeInt8(6).writeString(stream), format)
+          .writeBoolean(releasing);
     }
   }
 
@@ -459,7 +470,19 @@ public sealed interface Command {
     }
   }
 
-  /** Adds the accounts and removals of earlier matches that the log lacks. */
+  /** Ends the suspension that a restore has caused. */
+  record ConfirmAccount(String name) implements AccountCommand {
+    public ConfirmAccount {
+      Names.checkOperatorName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(45).writeString(name);
+    }
+  }
+
+  /** Adds the accounts, removals and suspensions that the log lacks. */
   record MergeAccounts(List<Account> accounts) implements AccountCommand {
     /** Fits in one log entry. */
     public static final int MAX_COUNT = 100;

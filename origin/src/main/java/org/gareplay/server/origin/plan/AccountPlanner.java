@@ -28,19 +28,19 @@ public final class AccountPlanner {
       throw new CommandException(
           Status.FORBIDDEN, "operator \"" + actor.name() + "\" has been removed");
     }
+    if (account != null && account.isSuspended()) {
+      throw new CommandException(Status.FORBIDDEN, account.describeSuspension());
+    }
   }
 
-  /** Returns the accounts that {@code command} adds or removes. */
+  /** Returns the accounts that {@code command} adds or changes. */
   List<Account> planAccounts(Command.AccountCommand command) {
     if (command instanceof Command.AddAccount add) {
       return List.of(addAccount(add));
     } else if (command instanceof Command.RemoveAccount remove) {
-      List<Account> named = listNamed(remove.name());
-      if (named.isEmpty()) {
-        throw new CommandException(
-            Status.NOT_FOUND, "operator \"" + remove.name() + "\" does not exist");
-      }
-      return named.stream().map(Account::asRemoved).toList();
+      return requireNamed(remove.name()).stream().map(Account::asRemoved).toList();
+    } else if (command instanceof Command.ConfirmAccount confirm) {
+      return confirmAccount(confirm.name());
     }
     return ((Command.MergeAccounts) command).accounts().stream().filter(accounts::isNew).toList();
   }
@@ -59,7 +59,26 @@ public final class AccountPlanner {
           "the limit of " + Account.MAX_COUNT + " accounts, removed ones included, is reached");
     }
     return new Account(
-        command.tokenHash(), command.name(), command.role(), time.getWallClockMs(), false);
+        command.tokenHash(), command.name(), command.role(), time.getWallClockMs(), 0, false);
+  }
+
+  private List<Account> confirmAccount(String name) {
+    List<Account> named = requireNamed(name);
+    if (named.size() > 1) {
+      throw new CommandException(
+          Status.CONFLICT,
+          "operator \"%s\" has %d tokens; remove it and add it again"
+              .formatted(name, named.size()));
+    }
+    return named.stream().filter(Account::isSuspended).map(Account::asConfirmed).toList();
+  }
+
+  private List<Account> requireNamed(String name) {
+    List<Account> named = listNamed(name);
+    if (named.isEmpty()) {
+      throw new CommandException(Status.NOT_FOUND, "operator \"" + name + "\" does not exist");
+    }
+    return named;
   }
 
   /** A merge of different logs can yield several accounts of one name. */

@@ -43,6 +43,8 @@ public final class AuditNotes {
       return new AuditNote(name, "add_operator", add.name(), add.role().getLabel());
     } else if (command instanceof Command.RemoveAccount remove) {
       return new AuditNote(name, "remove_operator", remove.name(), "");
+    } else if (command instanceof Command.ConfirmAccount confirm) {
+      return new AuditNote(name, "confirm_operator", confirm.name(), "");
     }
     return new AuditNote(name, deriveAction(command), "", describeTickets(command));
   }

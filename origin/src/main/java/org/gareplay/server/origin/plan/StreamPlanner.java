@@ -139,15 +139,15 @@ public final class StreamPlanner {
       return new Change(requestId, replaceStream(existing.withFormat(command.format())), null);
     }
     Clip feed = findFeed(name);
+    Directory.Entry archived = state.findStream(name);
+    if (archived != null && (feed == null || command.releasing())) {
+      return new Change(requestId, replaceStream(archived.withFormat(command.format())), null);
+    }
     if (feed != null && feed.content().streamId() != 0) {
       throw new CommandException(Status.CONFLICT, "fan feed \"" + name + "\" has ended");
     }
     if (feed != null && feed.state() != Clip.State.PUBLISHED) {
       throw new CommandException(Status.CONFLICT, "fan feed \"" + name + "\" is not approved");
-    }
-    Directory.Entry archived = state.findStream(name);
-    if (archived != null) {
-      return new Change(requestId, replaceStream(archived.withFormat(command.format())), null);
     }
     return addStream(requestId, name, command.format(), feed);
   }

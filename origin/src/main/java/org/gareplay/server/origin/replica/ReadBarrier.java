@@ -123,7 +123,7 @@ public final class ReadBarrier {
     if (!log.isCaughtUp() || access.hasCarriedAccess()) {
       return CommandResult.NOT_CAUGHT_UP;
     }
-    if (waiter.roundNumber <= passedNumber && receiptsAwaited) {
+    if (waiter.roundNumber <= passedNumber && receiptsAwaited && log.hasAppliedRestores()) {
       return new CommandResult(CommandResult.Status.OK, "");
     }
     return context.getNowUs() < waiter.deadlineUs

@@ -52,10 +52,17 @@ final class AdmissionPolicy {
     Directory.Entry entry = state.findStream(stream);
     if ((entry != null && entry.stopped())
         || (!released && mayOverlapPastStop(stream, capture, captured))) {
-      return createRefusal(
-          capture, captured.exact(), "an operator stopped stream \"" + stream + "\"");
+      boolean proven = state.isFanFeed(stream) ? isFeedRemoved(stream, entry) : captured.exact();
+      return createRefusal(capture, proven, "an operator stopped stream \"" + stream + "\"");
     }
     return findSupersession(stream, publisherId, capture, captured, standby);
+  }
+
+  /**
+   * A fan's feed has only arrival times, so nothing else proves that its video must not be saved.
+   */
+  private boolean isFeedRemoved(String stream, Directory.@Nullable Entry entry) {
+    return entry == null || state.getCatalogue().isWithdrawnFeed(entry.streamId());
   }
 
   private static Refusal createRefusal(
@@ -84,10 +91,13 @@ final class AdmissionPolicy {
   private boolean mayOverlapPastStop(
       String stream, OriginMessage.Capture capture, CaptureTime captured) {
     StreamHistory history = state.getStreamHistory();
+    int precedingIndex = capture.context().getPrecedingIndex(state.getDirectory().matchId());
+    if (state.isFanFeed(stream)) {
+      return history.wasStoppedAfterEntry(stream, precedingIndex, CaptureTime.UNBOUNDED);
+    }
     if (captured.exact()) {
       return history.wasStopped(stream, captured.endMs() - capture.durationMs(), captured.endMs());
     }
-    int precedingIndex = capture.context().getPrecedingIndex(state.getDirectory().matchId());
     long recordedMs = capture.recordedMs();
     // The receipt of a stop's end can arrive within a chunk, which only the recorded time shows.
     return history.wasStoppedAfterEntry(stream, precedingIndex, captured.maxEndMs())

@@ -214,13 +214,16 @@ public final class CommandService {
 
   /**
    * Commands with video yield to all others. A stream's removal waits until a new leader would have
-   * heard the stream's publisher.
+   * heard the stream's publisher, and an operator's command until the log has each suspension.
    */
   private @Nullable QueuedRequest findNextRequest() {
     boolean publishersKnown = time.getServedUs() > PublisherArbiter.PUBLISHER_TIMEOUT_US;
     QueuedRequest firstWithBlob = null;
     for (QueuedRequest queued : requests.values()) {
       Command command = queued.request.command();
+      if (queued.request.actor() != null && !state.getAccess().getAccounts().isSettled()) {
+        continue;
+      }
       if (command.hasBlob()) {
         firstWithBlob = firstWithBlob == null ? queued : firstWithBlob;
       } else if ((publishersKnown || !(command instanceof Command.RemoveStream))

@@ -58,7 +58,7 @@ public final class PublicationService {
   /** The deadlines of the other ones. */
   private final Map<SegmentId, Long> proposedDeadlinesMs = new HashMap<>();
 
-  /** The times of publication that those deadlines assume. */
+  /** The times of publication that those deadlines assume, unless an earlier leader chose them. */
   private final Map<SegmentId, Long> expectedPublicationsMs = new HashMap<>();
 
   /** The segments that an earlier leader committed, and possibly published. */
@@ -169,9 +169,13 @@ public final class PublicationService {
       long publicationMs =
           time.getNowMs()
               + Math.min(state.getDirectory().playoutDelayMs(), deadlines.estimateDurationMs());
-      long deadlineMs = chooseDeadlineMs(segment, publicationMs);
+      long earlierMs =
+          inheritedSegments.contains(segment) ? deadlines.findEarlierDeadlineMs(segment) : 0;
+      long deadlineMs = chooseDeadlineMs(segment, earlierMs, publicationMs);
       proposedDeadlinesMs.put(segment, deadlineMs);
-      expectedPublicationsMs.put(segment, publicationMs);
+      if (earlierMs == 0) {
+        expectedPublicationsMs.put(segment, publicationMs);
+      }
       proposals.add(new SegmentDeadline(segment, deadlineMs));
       if (!inheritedSegments.contains(segment)) {
         segmentListener.accept(segment);
@@ -198,13 +202,11 @@ public final class PublicationService {
    * strictly, also after a change of that delay. This never moves a signed one, because segments
    * are published in order.
    */
-  private long chooseDeadlineMs(SegmentId segment, long publicationMs) {
+  private long chooseDeadlineMs(SegmentId segment, long earlierMs, long publicationMs) {
     SegmentIndex index = state.getIndex(segment.streamId());
     int previousIndex = index.countBelow(segment.number()) - 1;
     long previousMs =
         previousIndex < 0 ? 0 : getDeadlineMs(segment.withNumber(index.getNumber(previousIndex)));
-    long earlierMs =
-        inheritedSegments.contains(segment) ? deadlines.findEarlierDeadlineMs(segment) : 0;
     int delayMs = state.getDirectory().playoutDelayMs();
     return Math.max(previousMs + 1, earlierMs != 0 ? earlierMs : publicationMs + delayMs);
   }

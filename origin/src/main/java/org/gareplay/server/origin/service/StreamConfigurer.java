@@ -2,6 +2,7 @@ package org.gareplay.server.origin.service;
 
 import java.util.List;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.message.OriginMessage.Refusal;
 import org.gareplay.server.origin.entry.Command;
@@ -27,7 +28,8 @@ final class StreamConfigurer {
     OriginMessage.Title title = probe.title();
     Command command;
     if (stream == null || !stream.format().equals(probe.format())) {
-      command = new Command.ConfigureStream(session.stream, probe.format());
+      boolean releasing = probe.oldest().context().source() == CaptureContext.Source.RELEASED;
+      command = new Command.ConfigureStream(session.stream, probe.format(), releasing);
     } else if (!session.titleSubmitted
         && !title.text().isEmpty()
         && (title.replacing() || !state.getStreamHistory().wasTitled(stream.streamId()))) {

@@ -74,6 +74,9 @@ public final class AccessState {
       return;
     }
     if (change.secret().length > 0) {
+      if (hasKeys()) {
+        accounts.suspendAccounts();
+      }
       keys = new KeyRing();
       keysByLogIndex.put(logIndex, keys);
       keys.addKey(ContentKey.createLastKey(change.secret()));
@@ -159,9 +162,7 @@ public final class AccessState {
   }
 
   public boolean hasCarriedAccess() {
-    return rotationCarried
-        || !carriedPhoneIds.isEmpty()
-        || !accounts.getCarriedAccounts().isEmpty();
+    return rotationCarried || !carriedPhoneIds.isEmpty() || !accounts.isSettled();
   }
 
   private void markKeyExposed(long timeMs) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class AccountState {
   private final Map<Sha256, Account> accountsByTokenHash = new ConcurrentHashMap<>();
 
-  /** What this replica carries from earlier matches, and the log does not hold yet. */
+  /** What this replica carries from earlier matches or a restore, and the log does not hold yet. */
   private final Map<Sha256, Account> carriedByTokenHash = new LinkedHashMap<>();
 
   AccountState() {}
@@ -32,7 +32,14 @@ public final class AccountState {
         account.tokenHash(), (hash, carried) -> isNew(carried) ? carried : null);
   }
 
-  /** Returns whether committing {@code account} would add or remove one. */
+  /** A backup lacks the later removals, and no other directory can prove that it has them all. */
+  void suspendAccounts() {
+    accountsByTokenHash.forEach(carriedByTokenHash::putIfAbsent);
+    carriedByTokenHash.replaceAll((hash, account) -> account.asSuspended());
+    carriedByTokenHash.values().removeIf(account -> !isNew(account));
+  }
+
+  /** Returns whether committing {@code account} would change the state. */
   public boolean isNew(Account account) {
     return account.supersedes(findAccount(account.tokenHash()));
   }
@@ -52,6 +59,11 @@ public final class AccountState {
 
   public int getTotalCount() {
     return accountsByTokenHash.size();
+  }
+
+  /** Returns whether the log holds all that this replica carries. */
+  public boolean isSettled() {
+    return carriedByTokenHash.isEmpty();
   }
 
   public Collection<Account> getCarriedAccounts() {
