@@ -36,10 +36,20 @@ A feed has only arrival times. Its host dropped each chunk that an estimate plac
 The host now gives such a chunk the log index 0 as its receipt, so the leader's rule for estimates withholds it, also after a restart, and the spool's format stays.
 The recording's start would bound the capture from below and spare the operator a decision for video well inside a stop, but nothing makes a client start its recording after the request.
 
+## Suspended hosts
+
+The monotonic clock stops while a host is suspended, so a run dated every earlier capture too late by the suspend, and called that exact. It published a stop's video, or deleted
+video because of a later stop. Reading the code showed the opposite error too: a capture after the resume, before the next contact, used the old offset and was dated too early.
+
+`SuspendLog` notices that the wall clock has advanced against the monotonic clock. Earlier captures then count as those of an earlier run, and the offset to match time is measured again.
+Linux's `CLOCK_BOOTTIME` would keep them exact, but Java cannot read it, and it misses a paused virtual machine. Treating every capture before the first contact as an estimate needs no clock,
+but would withhold the first segment of each new spool after any stop.
+
 ## Costs and limits
 
 - A chunk has 12 more bytes in the spool, and a saved segment one more in the log.
 - Spools of earlier releases have no receipt per chunk, so any stop of the match withholds their estimated segments.
 - An estimate that nothing contradicts is still saved. If it is wrong, older video follows another publisher's newer video.
-- Exact times include the drift of the monotonic clock, up to 0.2 ms per second without contact. A host that suspends between a capture and its run's first contact dates it too late.
+- Exact times include the drift of the monotonic clock, up to 0.2 ms per second without contact.
+- A forward step of the publisher's wall clock by 0.5 s counts as a suspend. A pause that stops both clocks is noticed only when the wall clock is corrected.
 - A spool that never reached any origin is attributed to an earlier match only by its estimate, and only if `match new` ran on the leader's host.

@@ -214,18 +214,93 @@ class WithheldVideoTest extends ShortSegmentFixture {
     assertThat(getStatus().withheld()).isEmpty();
   }
 
-  private void stopServers() {
-    IntStream.rangeClosed(0, EDGE).forEach(cluster::crashNode);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldWithholdTheVideoOfAStopThatPrecedesASuspend(boolean resumedBeforeSuspend) {
+    setStopped(true);
+    captureWithoutContact();
+    setStopped(!resumedBeforeSuspend);
+    suspendPublisher(() -> setStopped(false));
+    reconnectPublisher();
+
+    assertThat(cluster.acknowledged).hasSize(15);
+    assertWithheld(OFFLINE_COUNT);
   }
 
-  /** Runs the publisher without a connection, and then stops it. */
-  private void recordOffline() {
+  @Test
+  void shouldNotDiscardVideoBecauseOfAStopDuringASuspend() {
+    captureWithoutContact();
+    suspendPublisher(() -> setStopped(true));
+    setStopped(false);
+    reconnectPublisher();
+
+    assertWithheld(OFFLINE_COUNT);
+    releaseSpool();
+    assertEverySegmentIsSaved();
+  }
+
+  @Test
+  void shouldDateACaptureBeforeASuspendByTheWallClock() {
+    captureWithoutContact();
+    long lastCaptureMs = cluster.getOrigin(cluster.getLeaderId()).getMatchTimeMs();
+    suspendPublisher(() -> {});
+    reconnectPublisher();
+
+    assertEverySegmentIsSaved();
+    assertThat(cluster.acknowledged.get(14 + OFFLINE_COUNT).capturedAtMs())
+        .isBetween(lastCaptureMs - 300, lastCaptureMs);
+  }
+
+  @Test
+  void shouldNotDateACaptureAfterASuspendWithTheClockOffsetFromBefore() {
+    cluster.capturing = false;
+    cluster.advanceMs(100);
+    cluster.setIsolated(PUBLISHER, true);
+    setStopped(true);
+    suspendPublisher(() -> setStopped(false));
+    cluster.advanceMs(400);
+    cluster.capturing = true;
+    cluster.advanceMs(200 * OFFLINE_COUNT);
+    cluster.capturing = false;
+    reconnectPublisher();
+
+    assertEverySegmentIsSaved();
+  }
+
+  /** Starts a run of the publisher that captures video, and has not reached the origin yet. */
+  private void captureWithoutContact() {
     cluster.setIsolated(PUBLISHER, true);
     cluster.capturing = true;
     cluster.startNode(PUBLISHER);
     cluster.advanceMs(200 * OFFLINE_COUNT);
     cluster.capturing = false;
     cluster.advanceMs(50);
+  }
+
+  /** Stops the publisher and its monotonic clock for 20 s, and runs {@code command} after 10 s. */
+  private void suspendPublisher(Runnable command) {
+    long startUs = cluster.nowUs;
+    publisherNode.pausedUntilUs = startUs + 20_000_000;
+    cluster.advanceMs(10_000);
+    command.run();
+    publisherNode.clockOffsetUs -= 20_000_000;
+    publisherNode.wallClockOffsetUs += 20_000_000;
+    cluster.advanceMs((int) ((publisherNode.pausedUntilUs - cluster.nowUs) / 1000) + 1);
+  }
+
+  private void reconnectPublisher() {
+    cluster.setIsolated(PUBLISHER, false);
+    cluster.advanceMs(6000);
+    assertThat(cluster.publisher.getSpooledSegmentCount()).isZero();
+  }
+
+  private void stopServers() {
+    IntStream.rangeClosed(0, EDGE).forEach(cluster::crashNode);
+  }
+
+  /** Runs the publisher without a connection, and then stops it. */
+  private void recordOffline() {
+    captureWithoutContact();
     cluster.crashNode(PUBLISHER);
   }
 

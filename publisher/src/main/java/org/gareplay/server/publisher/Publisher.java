@@ -44,7 +44,12 @@ public final class Publisher {
   private final @Nullable Long previousRunId;
   private final ReceiptFile receipts;
   private final SyncQueue syncQueue;
-  private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
+  private final SuspendLog suspends;
+
+  private LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
+
+  /** The latest receipt when the latest suspend began. */
+  private OriginMessage.CommitReceipt suspendReceipt = OriginMessage.CommitReceipt.NONE;
 
   private @Nullable SplittableRandom random;
   private long publisherId;
@@ -107,6 +112,7 @@ public final class Publisher {
     this.replicaCount = replicaCount;
     this.randomSeed = randomSeed;
     this.host = host;
+    suspends = new SuspendLog(host.getWallClockOffsetUs());
     receipts = new ReceiptFile(disk);
     spool = new Spool(disk, stream, receipts.getLatest().matchId(), releasing);
     previousRunId = spool.readRunId();
@@ -170,19 +176,37 @@ public final class Publisher {
   }
 
   /**
+   * Forgets the offset to match time after a suspend, which has changed it by an unknown amount.
+   */
+  private void checkForSuspend(long nowUs) {
+    if (suspends.detectSuspend(nowUs, host.getWallClockOffsetUs())) {
+      suspendReceipt = receipts.getLatest();
+      link = new LeaderLink(LEADER_TIMEOUT_US);
+      link.addReceipt(suspendReceipt);
+      restartSending(-1, 0);
+      nextProbeUs = nowUs;
+    }
+  }
+
+  /**
    * Adds a chunk whose capture ended at {@code capturedAtUs}. {@code endOfFeed} marks the last
    * chunk of the feed. While the disk is full, new video is discarded and older video still sent.
    */
   public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
+    checkForSuspend(nowUs);
     MatchClock clock = link.getClock();
+    // The chunk may have waited in the encoder during a suspend.
+    boolean suspended = suspends.precedesSuspend(capturedAtUs - 1000L * chunk.getDurationMs());
     long capturedAtMs =
-        clock.isRunning() ? clock.convertPastUs(capturedAtUs) / 1000 : MatchClock.UNKNOWN;
+        clock.isRunning() && !suspended
+            ? clock.convertPastUs(capturedAtUs) / 1000
+            : MatchClock.UNKNOWN;
     boolean alreadyReported = overflowing && !atSegmentStart;
     diskFull = !spool.hasSpaceFor(chunk);
     overflowing = diskFull || (overflowing && !(atSegmentStart && chunk.keyFrame()));
     atSegmentStart = chunk.isEndOfSegment();
     if (!overflowing) {
-      OriginMessage.CommitReceipt receipt = receipts.getLatest();
+      OriginMessage.CommitReceipt receipt = suspended ? suspendReceipt : receipts.getLatest();
       spool.appendChunk(
           chunk,
           new Spool.CaptureTime(
@@ -206,6 +230,7 @@ public final class Publisher {
   }
 
   public void onMessage(long nowUs, int replicaId, byte[] bytes) {
+    checkForSuspend(nowUs);
     OriginMessage message;
     try {
       message = OriginMessage.parseMessage(bytes);
@@ -217,7 +242,10 @@ public final class Publisher {
       if (!link.getClock().isRunning() && spool.getSegmentCount() > 0) {
         nextProbeUs = nowUs;
       }
-      link.onReply(nowUs, replicaId, reply);
+      // A round trip that contains a suspend would restore the old offset.
+      if (!suspends.precedesSuspend(reply.echoedUs())) {
+        link.onReply(nowUs, replicaId, reply);
+      }
       storeReceipt(nowUs, reply.receipt());
     } else if (message instanceof OriginMessage.ReportConfirmation confirmation) {
       confirmedCount = confirmation.withheldCount();
@@ -321,8 +349,8 @@ public final class Publisher {
                   publisherId,
                   sentSequence,
                   entry.header().format(),
-                  entry
-                      .time()
+                  suspends
+                      .correctTime(entry.time(), entry.chunk().getDurationMs())
                       .toCapture(entry.header(), entry.chunk().getDurationMs(), link.getClock()),
                   entry.endOfFeed(),
                   entry.chunk())
@@ -337,6 +365,7 @@ public final class Publisher {
 
   public void onTimer(long nowUs) {
     ensureStarted(nowUs);
+    checkForSuspend(nowUs);
     if (nowUs < nextProbeUs) {
       return;
     }
@@ -353,7 +382,7 @@ public final class Publisher {
                   oldest == null ? format : oldest.format(),
                   getState(),
                   link.getClock().getSampledMs(),
-                  spool.describeOldestChunk(link.getClock()),
+                  spool.describeOldestChunk(link.getClock(), suspends),
                   spool.getStartSequence(),
                   sentSequence,
                   attempt,

@@ -315,6 +315,11 @@ public final class PublisherClient implements AutoCloseable {
     }
 
     @Override
+    public long getWallClockOffsetUs() {
+      return ServerClock.getWallClockOffsetUs();
+    }
+
+    @Override
     public void requestDiskSync() {
       runner.requestSync(0, publisher::onDiskSynced);
     }

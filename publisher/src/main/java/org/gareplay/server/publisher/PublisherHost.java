@@ -11,6 +11,11 @@ public interface PublisherHost extends OriginTransport {
    */
   void requestDiskSync();
 
+  /** Returns how far the wall clock is ahead of the monotonic clock. */
+  default long getWallClockOffsetUs() {
+    return 0;
+  }
+
   /** Reports that a segment is durable on a majority of the replicas. */
   default void onAcknowledged(Manifest manifest) {}
 

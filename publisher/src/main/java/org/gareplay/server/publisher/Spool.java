@@ -323,12 +323,14 @@ final class Spool {
     return filesBySequence.isEmpty() ? null : getOldestFile().header;
   }
 
-  OriginMessage.Capture describeOldestChunk(MatchClock clock) {
+  OriginMessage.Capture describeOldestChunk(MatchClock clock, SuspendLog suspends) {
     if (filesBySequence.isEmpty()) {
       return OriginMessage.Capture.NONE;
     }
     SegmentFile file = getOldestFile();
-    return file.firstTime.toCapture(file.header, file.firstDurationMs, clock);
+    return suspends
+        .correctTime(file.firstTime, file.firstDurationMs)
+        .toCapture(file.header, file.firstDurationMs, clock);
   }
 
   boolean isOldestComplete() {
