@@ -92,6 +92,25 @@ class MatchReportSimulationTest extends SimulationFixture {
     assertThat(report.incidents().toString()).contains("No video from the camera");
   }
 
+  @Test
+  void outageOfBothEdges_countsTheSkippedSegments() throws IOException {
+    runScenario(
+        createSmallScenario(
+            "duration_s=200",
+            "layout=[{'shape':'disc','radius_m':5,'phones':5}]",
+            "streams=[{'name':'main','mbps':0.1}]",
+            "events=[{'at_s':50,'duration_s':40,'action':'crash','target':{'role':'edge','count':2}}]"),
+        new SamplingPlugin());
+    List<Played> history = readEvents(Played.class);
+    double wholeShare =
+        (double) history.stream().filter(played -> played.outcome().isWhole()).count()
+            / history.size();
+
+    assertThat(wholeShare).isLessThan(0.85);
+    assertThat(buildReport().total().figures().motionShare())
+        .isCloseTo(wholeShare, withinPercentage(2));
+  }
+
   private MatchReport buildReport() throws IOException {
     ReportBuilder builder =
         new ReportBuilder(

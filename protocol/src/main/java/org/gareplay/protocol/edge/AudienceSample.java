@@ -9,12 +9,14 @@ import java.util.Map;
  * all fans' cameras have the name {@link #FAN_CAMERAS}.
  *
  * @param viewing by camera name and block
+ * @param lateViewing what phones reported late, which {@code viewing} does not include
  * @param titles by camera name
  * @param stalledCameras the venue's cameras whose next segment is overdue now
  * @param towerBytes all bytes sent to phones
  */
 public record AudienceSample(
     Map<String, Map<Integer, Viewing>> viewing,
+    List<LateViewing> lateViewing,
     Map<String, String> titles,
     List<String> stalledCameras,
     long towerBytes) {
@@ -23,5 +25,12 @@ public record AudienceSample(
 
   public static final AudienceSample NONE =
       new AudienceSample(
-          Collections.emptyMap(), Collections.emptyMap(), Collections.emptyList(), 0);
+          Collections.emptyMap(),
+          Collections.emptyList(),
+          Collections.emptyMap(),
+          Collections.emptyList(),
+          0);
+
+  /** The playback of one report that should have arrived {@code ageMs} before the sample. */
+  public record LateViewing(long ageMs, String camera, int block, Viewing viewing) {}
 }

@@ -48,22 +48,36 @@ public sealed interface DownlinkMessage {
     return bytes.length > Stripe.HEADER_BYTES && bytes[0] == Stripe.TYPE_CODE;
   }
 
-  /** Answers a ping, status or heartbeat that the phone sent at {@code requestSentAtUs}. */
-  record TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed)
+  /**
+   * Answers a request that the phone sent at {@code requestSentAtUs}.
+   *
+   * @param playbackCounted whether the request had playback reports, and the edge has counted them
+   */
+  record TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed, boolean playbackCounted)
       implements DownlinkMessage {
     static final int TYPE_CODE = 1;
     private static final List<FeedState> STATES = Arrays.asList(FeedState.values());
+    private static final int PLAYBACK_COUNTED_FLAG = 0x80;
 
     public TimeReply(long requestSentAtUs, long edgeTimeUs) {
       this(requestSentAtUs, edgeTimeUs, FeedState.FRESH);
     }
 
+    public TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed) {
+      this(requestSentAtUs, edgeTimeUs, feed, false);
+    }
+
     static TimeReply readFrom(WireReader reader) {
+      long requestSentAtUs = reader.readInt64();
+      long edgeTimeUs = reader.readInt64();
+      int flags = reader.readUint8();
       return new TimeReply(
-          reader.readInt64(),
-          reader.readInt64(),
+          requestSentAtUs,
+          edgeTimeUs,
           STATES.get(
-              WireReader.checkRange("feed state", reader.readUint8(), 0, STATES.size() - 1)));
+              WireReader.checkRange(
+                  "feed state", flags & ~PLAYBACK_COUNTED_FLAG, 0, STATES.size() - 1)),
+          (flags & PLAYBACK_COUNTED_FLAG) != 0);
     }
 
     @Override
@@ -72,7 +86,7 @@ public sealed interface DownlinkMessage {
           .writeInt8(TYPE_CODE)
           .writeInt64(requestSentAtUs)
           .writeInt64(edgeTimeUs)
-          .writeInt8(STATES.indexOf(feed))
+          .writeInt8(STATES.indexOf(feed) | (playbackCounted ? PLAYBACK_COUNTED_FLAG : 0))
           .toByteArray();
     }
   }

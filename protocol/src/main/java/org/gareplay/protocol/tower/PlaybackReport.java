@@ -20,6 +20,21 @@ public record PlaybackReport(int streamId, List<Integer> outcomeCounts, int play
         reader.readInt32(), reader.readList(4, WireReader::readUint8), reader.readInt32());
   }
 
+  public boolean hasOutcomes() {
+    return outcomeCounts.stream().anyMatch(count -> count > 0);
+  }
+
+  /**
+   * Returns this report under the stream that its outcomes belong to. A phone reports as soon as it
+   * switches streams, so that is the stream of its previous report, unless {@code previousStreamId}
+   * is 0.
+   */
+  public PlaybackReport assignToPlayedStream(int previousStreamId) {
+    return previousStreamId == 0
+        ? this
+        : new PlaybackReport(previousStreamId, outcomeCounts, playedBytes);
+  }
+
   public WireWriter writeTo(WireWriter writer) {
     return writer
         .writeInt32(streamId)

@@ -55,6 +55,7 @@ public sealed interface UplinkMessage {
               reader.readUint16());
       case DeliveryReport.TYPE_CODE -> DeliveryReport.readFrom(reader);
       case HearingReport.TYPE_CODE -> HearingReport.readFrom(reader);
+      case LatePlayback.TYPE_CODE -> LatePlayback.readFrom(reader);
       case Leave.TYPE_CODE -> new Leave(reader.readInt8());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
@@ -250,6 +251,45 @@ public sealed interface UplinkMessage {
 
       playback.writeTo(writer);
       return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();
+    }
+  }
+
+  /** Repeats playback reports that no edge has confirmed, oldest first. */
+  record LatePlayback(long sentAtUs, List<Entry> entries) implements UplinkMessage {
+    public static final int MAX_ENTRY_COUNT = 16;
+
+    static final int TYPE_CODE = 50;
+
+    /**
+     * One report, under the stream that was played.
+     *
+     * @param reportedAtUs the {@code sentAtUs} of its status, by which an edge detects a duplicate
+     */
+    public record Entry(long reportedAtUs, long matchId, PlaybackReport report) {}
+
+    static LatePlayback readFrom(WireReader reader) {
+      return new LatePlayback(
+          readTimeUs(reader, "sentAtUs"),
+          reader.readList(
+              MAX_ENTRY_COUNT,
+              in ->
+                  new Entry(
+                      readTimeUs(in, "reportedAtUs"),
+                      in.readInt64(),
+                      PlaybackReport.readFrom(in))));
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt64(sentAtUs)
+          .writeList(
+              entries,
+              (out, entry) ->
+                  entry.report.writeTo(
+                      out.writeInt64(entry.reportedAtUs).writeInt64(entry.matchId)))
+          .toByteArray();
     }
   }
 

@@ -71,6 +71,13 @@ class TowerMessageTest {
             "0a 0000004d 00000005 0000000000000009 01"),
         arguments(new UplinkMessage.Leave(1), "07 01"),
         arguments(
+            new UplinkMessage.LatePlayback(
+                9,
+                List.of(
+                    new UplinkMessage.LatePlayback.Entry(
+                        2, 3, new PlaybackReport(4, List.of(5), 6)))),
+            "32 0000000000000009 0001 0000000000000002 0000000000000003 00000004 0001 05 00000006"),
+        arguments(
             new UplinkMessage.DeliveryReport(9, List.of(1, 2), List.of(3, 4, 5), false, true),
             "15 00000009 0002 0001 0002 0003 0004 0005 00 01"),
         arguments(

@@ -26,8 +26,7 @@ public final class ReportBuilder {
           "The delay on each phone's screen: the scheduled delay, from capture to the playout"
               + " deadline, is given instead.",
           "Distinct fans: nothing that identifies a phone is stored.",
-          "The time in which a phone reaches no edge, and its last seconds before that. Video"
-              + " that it missed then is not in the shares, so an outage makes them too high.");
+          "What a phone played after its last contact with an edge, if its app was closed before the next one.");
 
   /** A stand with less moving video than this in a minute has an incident. */
   private static final double MIN_MOTION_SHARE = 0.99;
@@ -88,7 +87,12 @@ public final class ReportBuilder {
     long minuteMs = record.computeMinuteMs();
     towerBytesByMinuteMs.merge(minuteMs, record.towerBytes(), Long::sum);
     record.viewing().forEach((camera, blocks) -> addViewing(minuteMs, camera, blocks));
-    if (!record.viewing().isEmpty()) {
+    record
+        .lateViewing()
+        .forEach(
+            (lateMinuteMs, viewing) ->
+                viewing.forEach((camera, blocks) -> addViewing(lateMinuteMs, camera, blocks)));
+    if (!record.viewing().isEmpty() || !record.lateViewing().isEmpty()) {
       startMs = Math.min(startMs, record.startMs());
       endMs = Math.max(endMs, record.endMs());
     }

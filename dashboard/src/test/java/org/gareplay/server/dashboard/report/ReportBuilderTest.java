@@ -103,6 +103,34 @@ class ReportBuilderTest {
         .hasMessageContainingAll("no edge has recorded a viewer", "unreachable", "00000001");
   }
 
+  @Test
+  void countsLateReportsInTheMinuteOfTheirPlayback() throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      for (int second = 125; second < 128; second++) {
+        recorder.addSample(
+            1,
+            START_MS + 1000L * second,
+            true,
+            new AudienceSample(
+                Map.of(),
+                List.of(
+                    new AudienceSample.LateViewing(
+                        100_000, "main", 0, new Viewing(0, 0, 0, 20_000, 0, 0))),
+                Map.of(),
+                List.of(),
+                0));
+      }
+      store.copyRecords("00000000", lines);
+    }
+    builder.addEdge(0, recordEdge(0, HEALTHY, second -> true) + lines.toString(UTF_8));
+
+    assertThat(builder.buildReport("00000000", List.of()).minutes())
+        .extracting(MatchReport.Minute::viewers)
+        .containsExactly(3.0, 2.0);
+  }
+
   private static Incident createIncident(String start, String end, String description) {
     return new Incident("2027-01-15T08:" + start + "Z", "2027-01-15T08:" + end + "Z", description);
   }
@@ -120,6 +148,7 @@ class ReportBuilderTest {
               second < 10 || second > 12,
               new AudienceSample(
                   Map.of("main", Map.of(block, viewing)),
+                  List.of(),
                   Map.of("main", second < 60 ? "Earlier title" : TITLE),
                   second >= 55 && second <= 65 ? List.of("main") : List.of(),
                   1000));

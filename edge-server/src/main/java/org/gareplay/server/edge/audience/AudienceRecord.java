@@ -1,6 +1,9 @@
 package org.gareplay.server.edge.audience;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +17,7 @@ import org.gareplay.server.transport.Json;
  *
  * @param endMs the time of the last sample, which decides the minute
  * @param viewing by camera name and block
+ * @param lateViewing what phones reported late, by the start of the minute of its playback
  * @param titles by camera name
  */
 public record AudienceRecord(
@@ -22,6 +26,8 @@ public record AudienceRecord(
     long endMs,
     long towerBytes,
     Map<String, Map<Integer, Viewing>> viewing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Long, Map<String, Map<Integer, Viewing>>> lateViewing,
     Map<String, String> titles,
     List<Outage> outages) {
   public static final int VERSION = 1;
@@ -48,19 +54,31 @@ public record AudienceRecord(
   }
 
   public long computeMinuteMs() {
-    return endMs - endMs % MINUTE_MS;
+    return truncateToMinute(endMs);
   }
 
-  /** Returns the sum of this record and the one that follows it. */
-  AudienceRecord appendRecord(AudienceRecord next) {
+  static long truncateToMinute(long timeMs) {
+    return timeMs - timeMs % MINUTE_MS;
+  }
+
+  private static Map<String, Map<Integer, Viewing>> sumViewing(
+      Map<String, Map<Integer, Viewing>> first, Map<String, Map<Integer, Viewing>> second) {
     Map<String, Map<Integer, Viewing>> sums = new HashMap<>();
-    for (AudienceRecord part : List.of(this, next)) {
-      part.viewing.forEach(
+    for (Map<String, Map<Integer, Viewing>> part : List.of(first, second)) {
+      part.forEach(
           (camera, blocks) -> {
             Map<Integer, Viewing> sum = sums.computeIfAbsent(camera, key -> new HashMap<>());
             blocks.forEach((block, added) -> sum.merge(block, added, Viewing::addViewing));
           });
     }
+    return sums;
+  }
+
+  /** Returns the sum of this record and the one that follows it. */
+  AudienceRecord appendRecord(AudienceRecord next) {
+    Map<Long, Map<String, Map<Integer, Viewing>>> lateSums = new HashMap<>(lateViewing);
+    next.lateViewing.forEach(
+        (minuteMs, added) -> lateSums.merge(minuteMs, added, AudienceRecord::sumViewing));
     Map<String, String> allTitles = new HashMap<>(titles);
     allTitles.putAll(next.titles);
     List<Outage> allOutages = new ArrayList<>(outages);
@@ -74,6 +92,13 @@ public record AudienceRecord(
       allOutages.add(new Outage(outage.source, previous.startMs, outage.endMs));
     }
     return new AudienceRecord(
-        VERSION, startMs, next.endMs, towerBytes + next.towerBytes, sums, allTitles, allOutages);
+        VERSION,
+        startMs,
+        next.endMs,
+        towerBytes + next.towerBytes,
+        sumViewing(viewing, next.viewing),
+        lateSums,
+        allTitles,
+        allOutages);
   }
 }

@@ -1,8 +1,11 @@
 package org.gareplay.server.edge.audience;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.gareplay.protocol.edge.AudienceSample;
+import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ public final class AudienceRecorder {
             timeMs,
             sample.towerBytes(),
             sample.viewing(),
+            sumLateViewing(timeMs, sample),
             sample.titles(),
             sources.stream()
                 .map(source -> new AudienceRecord.Outage(source, startMs, timeMs))
@@ -53,5 +57,17 @@ public final class AudienceRecorder {
     current = record;
     currentMatch = match;
     store.putRecord(match, currentName, record);
+  }
+
+  private static Map<Long, Map<String, Map<Integer, Viewing>>> sumLateViewing(
+      long timeMs, AudienceSample sample) {
+    Map<Long, Map<String, Map<Integer, Viewing>>> sums = new HashMap<>();
+    for (AudienceSample.LateViewing late : sample.lateViewing()) {
+      sums.computeIfAbsent(
+              AudienceRecord.truncateToMinute(timeMs - late.ageMs()), minuteMs -> new HashMap<>())
+          .computeIfAbsent(late.camera(), camera -> new HashMap<>())
+          .merge(late.block(), late.viewing(), Viewing::addViewing);
+    }
+    return sums;
   }
 }

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class AudienceStoreTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final long MATCH_ID = 0xabcdef01_00000001L;
-  private static final AudienceSample SAMPLE = new AudienceSample(Map.of(), Map.of(), List.of(), 1);
+  private static final AudienceSample SAMPLE =
+      new AudienceSample(Map.of(), List.of(), Map.of(), List.of(), 1);
 
   @TempDir Path directory;
 

@@ -157,10 +157,15 @@ public final class Edge implements EdgeNode {
   }
 
   private void sendTimeReply(long nowUs, int connectionId, long requestSentAtUs) {
+    sendTimeReply(nowUs, connectionId, requestSentAtUs, /* playbackCounted= */ false);
+  }
+
+  private void sendTimeReply(
+      long nowUs, int connectionId, long requestSentAtUs, boolean playbackCounted) {
     downlink.sendMessage(
         connectionId,
         new DownlinkMessage.TimeReply(
-            requestSentAtUs, nowUs, catalogue.getTimelines().getState(nowUs)));
+            requestSentAtUs, nowUs, catalogue.getTimelines().getState(nowUs), playbackCounted));
   }
 
   /** Updates the phone's downloader slot, and repeats a request that an outage may have lost. */
@@ -205,10 +210,14 @@ public final class Edge implements EdgeNode {
     }
     ledger.addReport(session.viewer, status.playback());
     audience.addReport(
-        nowUs, session.phoneId, status.block(), session.getStatus().playback(), status.playback());
+        nowUs,
+        session.phoneId,
+        status.block(),
+        status.sentAtUs(),
+        status.playback().assignToPlayedStream(session.getStatus().playback().streamId()));
     session.onStatus(nowUs, status);
     recordContact(nowUs, session, status.requestedAtUs());
-    sendTimeReply(nowUs, connectionId, status.sentAtUs());
+    sendTimeReply(nowUs, connectionId, status.sentAtUs(), audience.isCounting());
     DownlinkMessage.KeyDelivery key =
         keys.createDelivery(
             session.phoneId,
@@ -292,6 +301,9 @@ public final class Edge implements EdgeNode {
       cluster.scheduler.onDeliveryReport(nowUs, session, report);
     } else if (message instanceof UplinkMessage.HearingReport report) {
       cluster.scheduler.onHearingReport(session, report);
+    } else if (message instanceof UplinkMessage.LatePlayback late) {
+      audience.addLateReports(nowUs, session.phoneId, session.getStatus().block(), late);
+      sendTimeReply(nowUs, session.connectionId, late.sentAtUs(), audience.isCounting());
     } else if (message instanceof UplinkMessage.Leave leave) {
       sector.onLeave(nowUs, session, leave, isStale(nowUs));
     }

@@ -1,9 +1,11 @@
 package org.gareplay.protocol.edge.session;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.protocol.record.Directory;
@@ -11,6 +13,7 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.PlaybackReport;
+import org.gareplay.protocol.tower.UplinkMessage.LatePlayback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,14 @@ import org.jspecify.annotations.Nullable;
  * the present, it also counts late reports and the first report of a session.
  */
 public final class AudienceCounter {
-  /** A phone that was cut off from the tower for this long still has all its outcomes counted. */
+  /** One report can cover this time, because a phone that hears nothing gives its outcomes late. */
   private static final long MAX_BACKLOG_MS = 120_000;
+
+  /** No match is longer. */
+  private static final long MAX_LATE_AGE_MS = 12 * 3_600_000;
+
+  /** A phone stops reporting when its answers fail, so at most a few follow one that it repeats. */
+  private static final int REMEMBERED_REPORT_COUNT = 2 * LatePlayback.MAX_ENTRY_COUNT;
 
   /** A camera has stalled when its next segment is overdue by this much. */
   private static final long STALL_MS = 3000;
@@ -38,6 +47,10 @@ public final class AudienceCounter {
       return Directory.FAN_CAMERA_NAME.matcher(entry.name()).matches();
     }
 
+    String getName() {
+      return isFanCamera() ? AudienceSample.FAN_CAMERAS : entry.name();
+    }
+
     boolean isStalled(long nowMs) {
       return latestManifest != null
           && !(latestManifest.last() || entry.stopped() || isFanCamera())
@@ -45,11 +58,45 @@ public final class AudienceCounter {
     }
   }
 
+  /** Phones are untrusted: the time that one reports cannot overtake the time of the report. */
+  private static final class Allowance {
+    private long countedUntilMs;
+
+    /** Returns the durations of the {@code report} of {@code timeMs} that fit, by outcome. */
+    long[] takeDurationsMs(long timeMs, long segmentMs, PlaybackReport report) {
+      countedUntilMs = Math.max(timeMs - MAX_BACKLOG_MS, countedUntilMs);
+      long[] durationsMs = new long[4];
+      for (int index = 0; index < Math.min(4, report.outcomeCounts().size()); index++) {
+        long allowedCount = Math.max(0, timeMs - countedUntilMs) / segmentMs;
+        durationsMs[index] = segmentMs * Math.min(report.outcomeCounts().get(index), allowedCount);
+        countedUntilMs += durationsMs[index];
+      }
+      return durationsMs;
+    }
+  }
+
+  private static final class Reporter {
+    final Allowance allowance = new Allowance();
+    final Allowance lateAllowance = new Allowance();
+    private final long[] reportTimesUs = new long[REMEMBERED_REPORT_COUNT];
+    private long reportCount;
+
+    boolean isDuplicate(long reportedAtUs) {
+      return Arrays.stream(reportTimesUs)
+          .limit(reportCount)
+          .anyMatch(timeUs -> timeUs == reportedAtUs);
+    }
+
+    void addReportTime(long reportedAtUs) {
+      reportTimesUs[(int) (reportCount++ % reportTimesUs.length)] = reportedAtUs;
+    }
+  }
+
+  private record LateKey(long timeS, String camera, int block) {}
+
   private final Map<Integer, Camera> camerasByStreamId = new HashMap<>();
-
-  /** Phones are untrusted: the time that each reports cannot overtake the edge's clock. */
-  private final Map<Integer, Long> countedUntilMsByPhoneId = new HashMap<>();
-
+  private final Map<Integer, Reporter> reportersByPhoneId = new HashMap<>();
+  private final Map<LateKey, Viewing> lateViewing = new HashMap<>();
   private Directory directory = Directory.EMPTY;
   private Map<String, Map<Integer, Viewing>> viewing = new HashMap<>();
   private Map<String, String> titles = new HashMap<>();
@@ -79,48 +126,73 @@ public final class AudienceCounter {
     }
   }
 
-  /**
-   * Adds the outcomes of {@code report}. A phone reports as soon as it switches streams, so they
-   * belong to the stream of {@code previous}, which is {@code report} itself in a new session.
-   */
+  /** Returns whether reports count. Before the first directory, their cameras are unknown. */
+  public boolean isCounting() {
+    return directory.matchId() != 0;
+  }
+
+  /** Adds the {@code report} of a status, which must name the stream that was played. */
   public void addReport(
-      long nowUs, int phoneId, int block, PlaybackReport previous, PlaybackReport report) {
-    Camera camera =
-        camerasByStreamId.get(previous.streamId() == 0 ? report.streamId() : previous.streamId());
-    if (camera == null || camera.latestManifest == null) {
-      return;
+      long nowUs, int phoneId, int block, long reportedAtUs, PlaybackReport report) {
+    Camera camera = camerasByStreamId.get(report.streamId());
+    if (camera != null && report.hasOutcomes()) {
+      Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
+      reporter.addReportTime(reportedAtUs);
+      Viewing added = takeViewing(nowUs / 1000, camera, reporter.allowance, report);
+      if (added.sumSubscribedMs() > 0) {
+        viewing
+            .computeIfAbsent(camera.getName(), key -> new HashMap<>())
+            .merge(block, added, Viewing::addViewing);
+      }
     }
+  }
+
+  /** Adds the reports of this match that this edge has not counted, each at its original time. */
+  public void addLateReports(long nowUs, int phoneId, int block, LatePlayback late) {
+    Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
+    for (LatePlayback.Entry entry : late.entries()) {
+      Camera camera = camerasByStreamId.get(entry.report().streamId());
+      long ageMs = (late.sentAtUs() - entry.reportedAtUs()) / 1000;
+      if (camera == null
+          || ((entry.matchId() ^ directory.matchId()) & Directory.ORIGINAL_MATCH_MASK) != 0
+          || ageMs < 0
+          || ageMs > MAX_LATE_AGE_MS
+          || reporter.isDuplicate(entry.reportedAtUs())) {
+        continue;
+      }
+      reporter.addReportTime(entry.reportedAtUs());
+      long timeMs = nowUs / 1000 - ageMs;
+      Viewing added = takeViewing(timeMs, camera, reporter.lateAllowance, entry.report());
+      if (added.sumSubscribedMs() > 0) {
+        lateViewing.merge(
+            new LateKey(timeMs / 1000, camera.getName(), block), added, Viewing::addViewing);
+      }
+    }
+  }
+
+  private Viewing takeViewing(
+      long timeMs, Camera camera, Allowance allowance, PlaybackReport report) {
+    StreamFormat format = camera.entry.format();
+    long[] durationsMs = allowance.takeDurationsMs(timeMs, format.segmentMs(), report);
+    // An edge that has restarted since the camera ended has no manifest.
     Manifest manifest = camera.latestManifest;
-    long nowMs = nowUs / 1000;
-    long countedUntilMs =
-        Math.max(nowMs - MAX_BACKLOG_MS, countedUntilMsByPhoneId.getOrDefault(phoneId, 0L));
-    long segmentMs = camera.entry.format().segmentMs();
-    long[] durationsMs = new long[4];
-    for (int index = 0; index < Math.min(4, report.outcomeCounts().size()); index++) {
-      long allowedCount = (nowMs - countedUntilMs) / segmentMs;
-      durationsMs[index] = segmentMs * Math.min(report.outcomeCounts().get(index), allowedCount);
-      countedUntilMs += durationsMs[index];
-    }
-    countedUntilMsByPhoneId.put(phoneId, countedUntilMs);
-    long delayMs = manifest.deadlineMs() - manifest.capturedAtMs() + manifest.durationMs();
+    long delayMs =
+        manifest == null
+            ? directory.playoutDelayMs() + format.segmentMs()
+            : manifest.deadlineMs() - manifest.capturedAtMs() + manifest.durationMs();
+    long maxSegmentBytes =
+        manifest == null
+            ? (long) format.renditionKbps().get(0) * format.segmentMs() / 8
+            : camera.maxSegmentBytes;
     long wholeMs = durationsMs[0] + durationsMs[1];
-    Viewing added =
-        new Viewing(
-            durationsMs[0],
-            durationsMs[1],
-            durationsMs[2],
-            durationsMs[3],
-            Math.min(
-                Math.max(0, report.playedBytes()), wholeMs / segmentMs * camera.maxSegmentBytes),
-            (wholeMs + durationsMs[2]) * delayMs);
-    if (added.sumSubscribedMs() > 0) {
-      boolean fanCamera = camera.isFanCamera();
-      String name = fanCamera ? AudienceSample.FAN_CAMERAS : camera.entry.name();
-      titles.put(name, fanCamera ? "Fans' cameras" : camera.entry.title());
-      viewing
-          .computeIfAbsent(name, key -> new HashMap<>())
-          .merge(block, added, Viewing::addViewing);
-    }
+    titles.put(camera.getName(), camera.isFanCamera() ? "Fans' cameras" : camera.entry.title());
+    return new Viewing(
+        durationsMs[0],
+        durationsMs[1],
+        durationsMs[2],
+        durationsMs[3],
+        Math.min(Math.max(0, report.playedBytes()), wholeMs / format.segmentMs() * maxSegmentBytes),
+        (wholeMs + durationsMs[2]) * delayMs);
   }
 
   /** Returns the counts, and resets them. {@code towerBytes} is cumulative. */
@@ -133,8 +205,15 @@ public final class AudienceCounter {
         titles.put(entry.name(), entry.title());
       }
     }
+    List<AudienceSample.LateViewing> late = new ArrayList<>();
+    lateViewing.forEach(
+        (key, sum) ->
+            late.add(
+                new AudienceSample.LateViewing(
+                    nowUs / 1000 - 1000 * key.timeS(), key.camera(), key.block(), sum)));
+    lateViewing.clear();
     AudienceSample sample =
-        new AudienceSample(viewing, titles, stalledCameras, towerBytes - sampledTowerBytes);
+        new AudienceSample(viewing, late, titles, stalledCameras, towerBytes - sampledTowerBytes);
     viewing = new HashMap<>();
     titles = new HashMap<>();
     sampledTowerBytes = towerBytes;

@@ -401,6 +401,9 @@ public final class Phone implements PhoneNode {
             || (selected && !clock.isAheadOf(reply.requestSentAtUs(), reply.edgeTimeUs())))) {
       clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs());
     }
+    if (message instanceof DownlinkMessage.TimeReply reply) {
+      reporter.onTimeReply(reply);
+    }
     if (selected) {
       onEdgeMessage(message);
     }

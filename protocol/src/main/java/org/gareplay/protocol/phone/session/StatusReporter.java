@@ -15,6 +15,7 @@ import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Enrols the phone and keeps its soft state at the edge fresh. */
@@ -40,6 +41,7 @@ public final class StatusReporter {
   private final LivePlayout playout;
   private final HeadRole head;
   private final IntSupplier downlinkKbps;
+  private final PlaybackBacklog backlog = new PlaybackBacklog();
   private long dueUs = Times.FOREVER_US;
   private long sentAtUs = Times.FOREVER_US;
   private long intervalUs = FIRST_INTERVAL_US;
@@ -87,6 +89,19 @@ public final class StatusReporter {
     requestStatus();
   }
 
+  /**
+   * Takes the answer of any edge, because one that the phone has left may have counted a report.
+   */
+  public void onTimeReply(DownlinkMessage.TimeReply reply) {
+    if (reply.playbackCounted()) {
+      backlog.confirmReports(reply);
+      UplinkMessage.LatePlayback overdue = backlog.takeOverdueReports(timer.getNowUs());
+      if (overdue != null) {
+        edge.sendMessage(overdue);
+      }
+    }
+  }
+
   /** Sends a status at the next timer. */
   public void requestStatus() {
     dueUs = timer.getNowUs();
@@ -111,6 +126,8 @@ public final class StatusReporter {
       reportedClaim = head.isActive();
       reportedPlacement = survey.getPlacement();
       reportedStreamId = playout.getStreamId();
+      PlaybackReport playback = playout.takePlaybackReport();
+      backlog.addReport(timer.getNowUs(), records.getDirectory().matchId(), playback);
       edge.sendRequest(
           new UplinkMessage.Status(
               timer.getNowUs(),
@@ -122,7 +139,7 @@ public final class StatusReporter {
               dutyAllowed,
               records.getVersions(reportedStreamId),
               survey.createReport(downlinkKbps.getAsInt()),
-              playout.takePlaybackReport(),
+              playback,
               head.createClaim()));
 
       sentAtUs = timer.getNowUs();

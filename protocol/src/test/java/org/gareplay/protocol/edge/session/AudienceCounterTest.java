@@ -14,6 +14,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.tower.PlaybackReport;
+import org.gareplay.protocol.tower.UplinkMessage.LatePlayback;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,8 @@ class AudienceCounterTest {
 
   @Test
   void shouldCountOutcomesUnderThePreviousStreamAndOnlyOnce() {
-    counter.addReport(NOW_US, 7, 4, createReport(1), new PlaybackReport(2, List.of(4, 3, 2, 1), 0));
+    counter.addReport(
+        NOW_US, 7, 4, 0, new PlaybackReport(2, List.of(4, 3, 2, 1), 0).assignToPlayedStream(1));
 
     AudienceSample sample = counter.takeSample(NOW_US, 500);
     assertThat(sample.viewing()).containsOnlyKeys("main");
@@ -55,7 +57,7 @@ class AudienceCounterTest {
   void shouldLimitAPhoneToTheElapsedTimeAndItsBacklog() {
     PlaybackReport inflated = new PlaybackReport(1, List.of(255, 255), Integer.MAX_VALUE);
     for (int second = 0; second <= 10; second++) {
-      counter.addReport(NOW_US + second * SECOND_US, 7, 0, inflated, inflated);
+      counter.addReport(NOW_US + second * SECOND_US, 7, 0, second, inflated);
     }
 
     Viewing viewing = counter.takeSample(NOW_US, 0).viewing().get("main").get(0);
@@ -64,8 +66,47 @@ class AudienceCounterTest {
   }
 
   @Test
+  void shouldDateALateReportAndIgnoreDuplicatesAndOtherMatches() {
+    counter.addReport(NOW_US, 7, 4, 0, createReport(1));
+    LatePlayback late =
+        new LatePlayback(
+            300 * SECOND_US,
+            List.of(
+                new LatePlayback.Entry(0, 1, createReport(1)),
+                new LatePlayback.Entry(10 * SECOND_US, 1, createReport(2)),
+                new LatePlayback.Entry(20 * SECOND_US, 1L << 32, createReport(2))));
+    counter.addLateReports(NOW_US, 7, 4, late);
+    counter.addLateReports(NOW_US, 7, 4, late);
+
+    assertThat(counter.takeSample(NOW_US, 0).lateViewing())
+        .containsExactly(
+            new AudienceSample.LateViewing(
+                290_000, "goal", 4, new Viewing(2000, 0, 0, 0, 0, 2000 * 3500)));
+  }
+
+  @Test
+  void shouldLimitLateReportsToTheTimeThatTheySpanAndTheBacklog() {
+    PlaybackReport inflated = new PlaybackReport(1, List.of(0, 0, 0, 255), 0);
+    for (int index = 0; index < 100; index++) {
+      long reportedAtUs = index % 11 * SECOND_US + index;
+      counter.addLateReports(
+          NOW_US,
+          7,
+          0,
+          new LatePlayback(
+              60 * SECOND_US, List.of(new LatePlayback.Entry(reportedAtUs, 1, inflated))));
+    }
+
+    assertThat(
+            counter.takeSample(NOW_US, 0).lateViewing().stream()
+                .mapToLong(late -> late.viewing().skippedMs())
+                .sum())
+        .isEqualTo(130_000);
+  }
+
+  @Test
   void shouldNameNoFansCamera() {
-    counter.addReport(NOW_US, 7, 0, createReport(3), createReport(3));
+    counter.addReport(NOW_US, 7, 0, 0, createReport(3));
 
     AudienceSample sample = counter.takeSample(NOW_US + 60 * SECOND_US, 0);
     assertThat(sample.viewing()).containsOnlyKeys(AudienceSample.FAN_CAMERAS);

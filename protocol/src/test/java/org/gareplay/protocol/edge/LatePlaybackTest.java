@@ -1,0 +1,111 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The edges count each outcome of a phone once, whatever happens to its reports. */
+class LatePlaybackTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestPhone phone = network.enrolViewers(1).get(0);
+  private final List<AudienceSample> samples = new ArrayList<>();
+
+  @BeforeEach
+  void playFirstSegments() {
+    network.streamSegments(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 150})
+  void shouldCountOutcomesOfAnOutageOfBothEdges(int segmentCount) {
+    takeSamples();
+    network.edges.forEach(edge -> edge.running = false);
+    phone.towerConnected = false;
+    network.streamSegments(segmentCount);
+    for (TestEdge edge : network.edges) {
+      edge.restartNode();
+      edge.running = true;
+    }
+    phone.towerConnected = true;
+    network.origin.publishDirectory(false);
+    network.streamSegments(5);
+
+    assertThat(phone.listOutcomes()).contains(Outcome.SKIPPED);
+    assertEachOutcomeCountedOnce();
+  }
+
+  @Test
+  void shouldCountOnceWhenOnlyTheAnswersAreLost() {
+    playUnreportedSegment();
+    network.interceptor =
+        (link, message) -> link == TestNetwork.Link.DOWNLINK ? List.of() : List.of(message);
+    phone.subscribeStream(null);
+    network.streamSegments(10);
+    network.interceptor = (link, message) -> List.of(message);
+
+    assertEachOutcomeCountedOnce();
+    assertThat(phone.listUplink(UplinkMessage.LatePlayback.class)).isNotEmpty();
+  }
+
+  @Test
+  void shouldCountUnderTheCameraOfALostReport() {
+    playUnreportedSegment();
+    phone.towerConnected = false;
+    phone.subscribeStream(null);
+    network.streamSegments(20);
+    phone.towerConnected = true;
+
+    assertEachOutcomeCountedOnce();
+  }
+
+  @Test
+  void shouldRepeatNothingThatAnEdgeHasConfirmed() {
+    network.streamSegments(20);
+
+    assertEachOutcomeCountedOnce();
+    assertThat(phone.listUplink(UplinkMessage.LatePlayback.class)).isEmpty();
+  }
+
+  private void playUnreportedSegment() {
+    network.origin.publishSegment(network.origin.captureSegment());
+    network.runUntil(() -> phone.playouts.size() == 6, SEGMENT_US);
+  }
+
+  private void takeSamples() {
+    network.edges.forEach(edge -> samples.add(edge.node.takeAudience(network.getNowUs())));
+  }
+
+  private void assertEachOutcomeCountedOnce() {
+    for (int second = 0; second < 30; second++) {
+      network.runFor(SECOND_US);
+    }
+    takeSamples();
+    Viewing total = Viewing.NONE;
+    for (AudienceSample sample : samples) {
+      for (Viewing viewing :
+          sample.viewing().getOrDefault("live", Collections.emptyMap()).values()) {
+        total = total.addViewing(viewing);
+      }
+      for (AudienceSample.LateViewing late : sample.lateViewing()) {
+        total = total.addViewing(late.viewing());
+      }
+    }
+    List<Outcome> outcomes = phone.listOutcomes();
+    assertThat(total.sumSubscribedMs()).isEqualTo(outcomes.size() * SEGMENT_US / 1000);
+    assertThat(total.skippedMs())
+        .isEqualTo(Collections.frequency(outcomes, Outcome.SKIPPED) * SEGMENT_US / 1000);
+  }
+}
