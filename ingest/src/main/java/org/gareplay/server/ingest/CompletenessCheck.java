@@ -152,6 +152,7 @@ final class CompletenessCheck {
       PacketListing listing, List<PacketTrack> tracks, long spanUs, long minDurationUs) {
     if (listing.hasDefect(Defect.SKIPPED_SEGMENT)
         || listing.hasDefect(Defect.INCOMPLETE_PACKET)
+        || listing.hasDefect(Defect.LOST_SYNC)
         || listing.hasDefect(Defect.TRUNCATION)
         || hasLostPackets(listing, tracks)
         || spanUs < minDurationUs) {

@@ -25,6 +25,13 @@ final class PacketListing {
   /** The size of an MPEG-4 picture that is marked as not coded. */
   private static final int MAX_PLACEHOLDER_BYTES = 8;
 
+  /**
+   * By default, HLS skips 64 KiB of damage without a message. Intact packets are at most 16 bytes
+   * apart. Other demuxers ignore this option.
+   */
+  private static final List<String> SEGMENT_OPTIONS =
+      List.of("-seg_format_options", "resync_size=32");
+
   /** What the demuxer can report. */
   enum Defect {
     SKIPPED_SEGMENT("\\[warning] Failed to open segment"),
@@ -33,6 +40,8 @@ final class PacketListing {
     TRUNCATION("\\[error] (File ended prematurely|.*: partial file$)"),
     /** Only a gap tells whether video was lost with the bytes. */
     DAMAGE("\\[warning] (Packet corrupt|Failed to open fragment)|\\[error]|\\[info] Invalid track"),
+    /** An HLS segment has bytes that are not packets of MPEG-TS. */
+    LOST_SYNC("\\[error] max resync size reached"),
     /** The index of a further MP4 file, which the demuxer ignores. */
     SECOND_HEADER("\\[warning] Found duplicated MOOV");
 
@@ -135,6 +144,7 @@ final class PacketListing {
 
   private void runProbe(Input input, List<String> selection) throws IOException {
     List<String> arguments = input.toArguments();
+    arguments.addAll(0, SEGMENT_OPTIONS);
     arguments.addAll(selection);
     arguments.addAll(
         formatArguments(

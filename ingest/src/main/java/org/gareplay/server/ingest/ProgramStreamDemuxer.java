@@ -44,6 +44,7 @@ final class ProgramStreamDemuxer implements Demuxer {
     private final int id;
     private final boolean video;
     private final long firstPacketNumber;
+    private final SequenceTracker sequences = new SequenceTracker();
     private long lastPacketNumber;
     private long startUs = DecoderLog.NO_TIMESTAMP;
     private int packetCount;
@@ -221,6 +222,9 @@ final class ProgramStreamDemuxer implements Demuxer {
     }
     stream.seenJumpCount = clockJumpCount;
     stream.codec = found == null ? stream.codec : found;
+    if (found == MpegCodec.MPEG2_VIDEO) {
+      stream.sequences.addPayload(bytes, header.payloadOffset());
+    }
     int type = stream.codec == null ? declaredType : stream.codec.getStreamType();
     boolean awaited =
         type == 0 && stream.video && stream.packetCount < MAX_UNRECOGNISED_PACKET_COUNT;
@@ -228,7 +232,10 @@ final class ProgramStreamDemuxer implements Demuxer {
       holdPacket(
           stream,
           new Packet(
-              new Track(stream.video, id, type + " " + stream.spliceNumber),
+              new Track(
+                  stream.video,
+                  id,
+                  type + " " + stream.spliceNumber + stream.sequences.getTrackSuffix()),
               new byte[] {(byte) type, (byte) (id < SUBSTREAM ? id : PRIVATE_STREAM)},
               bytes,
               true,

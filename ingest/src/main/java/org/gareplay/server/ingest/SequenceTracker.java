@@ -20,31 +20,41 @@ final class SequenceTracker {
 
   private int changeCount;
 
-  /** {@code offset} is that of a picture's first start code. */
-  void addPicture(byte[] bytes, int offset) {
+  /** A change counts only at {@code payloadOffset}, because a part starts with a whole packet. */
+  void addPayload(byte[] bytes, int payloadOffset) {
     ByteBuffer fields = ByteBuffer.wrap(bytes);
-    if (offset + HEADER_BYTES > bytes.length || fields.getInt(offset) != SEQUENCE_START_CODE) {
+    int offset = findStartCode(fields, payloadOffset, SEQUENCE_START_CODE);
+    if (offset < 0) {
       return;
     }
     int nextFormat = fields.getInt(offset + Integer.BYTES) >>> 4;
     boolean resized = nextFormat >> 4 != format >> 4;
-    if (format != 0 && (resized || (nextFormat != format && startsClosedGroup(fields, offset)))) {
+    if (format != 0
+        && offset == payloadOffset
+        && (resized || (nextFormat != format && startsClosedGroup(fields, offset)))) {
       changeCount++;
     }
     format = nextFormat;
   }
 
-  int getChangeCount() {
-    return changeCount;
+  /** Returns what tells the video since the latest change from the earlier video of its track. */
+  String getTrackSuffix() {
+    return changeCount == 0 ? "" : " sequence " + changeCount;
   }
 
   /** A new decoder would lack the reference of an open group's first pictures. */
   private static boolean startsClosedGroup(ByteBuffer fields, int start) {
+    int offset = findStartCode(fields, start, GROUP_START_CODE);
+    return offset >= 0 && (fields.getInt(offset + Integer.BYTES) & CLOSED_GROUP_FLAG) != 0;
+  }
+
+  /** Returns -1 if no whole header with {@code code} follows {@code start}. */
+  private static int findStartCode(ByteBuffer fields, int start, int code) {
     for (int offset = start; offset + HEADER_BYTES <= fields.limit(); offset++) {
-      if (fields.getInt(offset) == GROUP_START_CODE) {
-        return (fields.getInt(offset + Integer.BYTES) & CLOSED_GROUP_FLAG) != 0;
+      if (fields.getInt(offset) == code) {
+        return offset;
       }
     }
-    return false;
+    return -1;
   }
 }

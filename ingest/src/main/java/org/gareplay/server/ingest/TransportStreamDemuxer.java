@@ -265,15 +265,14 @@ final class TransportStreamDemuxer implements Demuxer {
     boolean randomAccess = (packet[3] & 0x20) != 0 && packet[4] != 0 && (packet[5] & 0x40) != 0;
     programInfo = declaration.programInfo();
     if (codec == MpegCodec.MPEG2_VIDEO) {
-      sequences.addPicture(packet, header.payloadOffset());
+      sequences.addPayload(packet, header.payloadOffset());
     }
-    String sequenceSuffix = sequences.getChangeCount() == 0 ? "" : " " + sequences.getChangeCount();
     videoUnit =
         new Packet(
             new Track(
                 /* video= */ true,
                 declaration.pid(),
-                getCodecName(declaration, codec) + sequenceSuffix),
+                getCodecName(declaration, codec) + sequences.getTrackSuffix()),
             createEntry(declaration, codec),
             packet,
             true,

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -77,6 +78,22 @@ class PlaylistRecordingTest {
       assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(playlist)))
           .hasMessageContaining("lacks a segment");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,45,55", "1,85,100", "3,60,100"})
+  void failsIfAnHlsSegmentHasZeros(int index, int startPercent, int endPercent) throws IOException {
+    Path playlist =
+        TestVideos.createVideo(
+            directory.resolve("match.m3u8"), NumberedVideo.formatSource(2, 0) + "-an" + HLS);
+    Path segment = directory.resolve("match" + index + ".ts");
+    byte[] bytes = Files.readAllBytes(segment);
+    Arrays.fill(
+        bytes, bytes.length * startPercent / 100, bytes.length * endPercent / 100, (byte) 0);
+    Files.write(segment, bytes);
+
+    assertThatThrownBy(() -> TestVideos.publishRecording(playlist.toString()))
+        .hasMessageMatching(".*(is damaged|lacks a segment).*");
   }
 
   @ParameterizedTest

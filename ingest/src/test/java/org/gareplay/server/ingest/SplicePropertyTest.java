@@ -52,7 +52,7 @@ class SplicePropertyTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  @ValueSource(longs = {274, 885}) // Splices of MPEG-PS within a group of packets.
+  @ValueSource(longs = {66, 274, 885}) // MPEG-PS: a change of size, and splices within a group.
   void savesEverythingOrFails(long seed) throws IOException {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Container container = List.of(Container.values()).get((int) (seed % Container.values().length));
