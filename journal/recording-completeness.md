@@ -37,10 +37,42 @@ Two independent mechanisms, so that a gap in the first is an error and not a los
 - In MPEG-PS, a change of one track cost a frame of video or 120 ms of sound.
 - Truncated MPEG-PS, and an HLS segment that lacks only its last frame, passed the check.
 
-Still open, below the check's tolerance:
+## A change of size
 
-- A change of size within one track costs the one or two pictures that the decoder and the deinterlacer hold, and with a jump of timestamps up to 100 ms of sound. The test allows exactly these.
-  `-reinit_filter 0` would need deinterlacing after scaling, and was not tried.
+It cost one or two pictures, below the check's tolerance, and the sound beside them. Of 60 frames with one change, ffmpeg 5.1 output:
+
+| Codec | No filter | `yadif` | `yadif` with fillers |
+|---|---|---|---|
+| H.264, HEVC | 60 | 59 | 60 |
+| MPEG-2, MPEG-4 Part 2 | 59 | 58 | 59 |
+
+So there were two causes. ffmpeg rebuilds its filters without flushing them, and its MPEG decoders discard their delayed picture.
+
+| Option for the filters | Result |
+|---|---|
+| `-reinit_filter 0` | Not built: `yadif` needs one size, so it would follow the scaler, which blends the fields or halves their lines. |
+| `yadif` only for sources that are interlaced | Not built: a source can become interlaced at any picture, and would then still lose one. |
+| A filler after each picture | Chosen. `framepack=frameseq` emits two references to a picture at once. The second is marked progressive, so `yadif` only holds it, and `framestep` drops it. |
+
+`yadif` then no longer sees the next picture. That was expected to cost quality, and did not: against the progressive original, PSNR went from 41.1 to 41.7 dB on the built-in match, and from 36.0 to 36.1 dB on `testsrc2`.
+
+For MPEG-2, `SequenceTracker` starts a part at a sequence header with another size, or with another aspect ratio, which loses the same picture. It was first left out of MPEG-PS, whose splices already start parts; seed 66 has a splice without a jump of the clock.
+Elsewhere, a change of size in these codecs demands as many frames as packets. The property test no longer allows any loss.
+
+## Damage in MPEG-TS
+
+ffprobe resynchronises exactly as the decoder does, so both agreed on a file with zeros. A scan for sync bytes had been rejected because it would delay the first picture; it does not if it runs with the check, at the end.
+`TransportStreamCheck` reads the recording through the same demuxer, and fails on skipped bytes, on a continuity counter that jumps anywhere but at an entry point, and on packets of the wrong medium.
+
+- Zeros at the end are an error even if a recorder wrote them as padding: an interrupted download of a preallocated file can have the same bytes.
+- Counting inside the first pass would save a download, but needs a result from each `Source`, and misses a file whose damaged start leaves it to ffmpeg's demuxer.
+- In HLS, ffmpeg owns the segments. `resync_size=32` makes ffprobe report the damage; 188 missed one of three test cases.
+- Sound that took over the video's PID was selected correctly, but its part also repeated the last video, on the same PID. A part's audio now has a reserved PID, and that sound is saved.
+
+## A playlist that cannot be opened
+
+Only ffmpeg's description of an open input told a recording from a live source, so a recording without any segment was retried like a camera. After a failure to open, the playlist is now read for `EXT-X-ENDLIST`.
+Reading it before each connection would delay every live source. A URL that gives no playlist at all is still retried, because it may be a stream that has not started.
 
 ## Cost
 
