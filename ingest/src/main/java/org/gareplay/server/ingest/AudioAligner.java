@@ -72,8 +72,8 @@ final class AudioAligner {
   private boolean started;
 
   /**
-   * Whether the next block is the first of a track that was announced while silence led the video
-   * by {@link #LOOKAHEAD_US}. If it overlaps that silence, it is delayed like spliced audio.
+   * Whether no block has been written of a track that was announced while silence led the video by
+   * {@link #LOOKAHEAD_US}. If the track overlaps that silence, it is delayed like spliced audio.
    */
   private boolean announcedLate;
 
@@ -263,7 +263,6 @@ final class AudioAligner {
   private void discardBlocks(int count) {
     for (int index = 0; index < count; index++) {
       discardedBytes += pending.remove().samples().length;
-      announcedLate = false;
     }
     longestDiscardBytes = Math.max(longestDiscardBytes, discardedBytes);
   }

@@ -85,6 +85,12 @@ final class ByteStreamSource implements Source {
   }
 
   @Override
+  public boolean isLiveHls() {
+    Source replacement = location;
+    return replacement != null && replacement.isLiveHls();
+  }
+
+  @Override
   public List<RecordedPart> listRecordedParts() {
     Source replacement = location;
     return replacement == null ? List.of() : replacement.listRecordedParts();
@@ -194,7 +200,10 @@ final class ByteStreamSource implements Source {
 
   /** ffmpeg seeks in files and downloads, which a second request does not disturb. */
   private boolean needsLocation() {
-    return !input.live() || connection.isSeekable() || (input.isHttp() && manifest);
+    return !input.live()
+        || connection.isSeekable()
+        || (input.isHttp() && manifest)
+        || (byteCount == 0 && connection instanceof RtpConnection);
   }
 
   private synchronized void openLocation() {

@@ -451,7 +451,7 @@ final class Decoder implements AutoCloseable {
       skipPart(current);
       return;
     }
-    source = description;
+    source = parts.isLiveHls() ? description.toLiveHls() : description;
     Input partInput = decoder.getInput();
     DecoderLog log = decoder.getLog();
     if (partInput.videoStream() == null && source.isSegmented() && source.videoCount() > 1) {

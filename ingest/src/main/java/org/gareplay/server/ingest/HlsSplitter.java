@@ -29,7 +29,7 @@ final class HlsSplitter {
       Matcher uri = URI_ATTRIBUTE.matcher(line);
       if (line.startsWith(PlaylistPart.VARIANT_TAG)) {
         variantTag = line + "\n";
-      } else if (line.matches("#EXT-X-MEDIA:.*TYPE=AUDIO.*") && uri.find()) {
+      } else if (isAudioRendition(line) && uri.find()) {
         Manifest media =
             Manifest.fetchManifest(input, Manifest.resolveUrl(playlist.url(), uri.group()));
         renditions.add(
@@ -85,6 +85,39 @@ final class HlsSplitter {
 
   private static boolean changesMap(List<Rendition> runs) {
     return runs.stream().map(run -> run.playlist().getMapTag()).distinct().count() > 1;
+  }
+
+  static List<MediaPlaylist.Segment> listSegments(Manifest media) throws InvalidVideoException {
+    return splitRendition("", "", media).stream()
+        .flatMap(run -> run.playlist().listSegments().stream())
+        .toList();
+  }
+
+  /** Returns an empty list for a media playlist. */
+  static List<String> listVariantUrls(Manifest playlist) throws InvalidVideoException {
+    List<String> urls = new ArrayList<>();
+    boolean master = false;
+    for (String line : listLines(playlist)) {
+      master |= line.startsWith(PlaylistPart.VARIANT_TAG);
+      if (master && !line.startsWith("#")) {
+        urls.add(Manifest.resolveUrl(playlist.url(), line));
+      }
+    }
+    return urls;
+  }
+
+  /** Returns whether {@code master} has audio in a playlist of its own. */
+  static boolean hasAudioRendition(Manifest master) {
+    return listLines(master).stream()
+        .anyMatch(line -> isAudioRendition(line) && URI_ATTRIBUTE.matcher(line).find());
+  }
+
+  static boolean hasEndTag(Manifest media) {
+    return listLines(media).contains("#EXT-X-ENDLIST");
+  }
+
+  private static boolean isAudioRendition(String line) {
+    return line.matches("#EXT-X-MEDIA:.*TYPE=AUDIO.*");
   }
 
   /** Makes each run independent of its position in the playlist, and of the playlist's URL. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param decoderOptions further such options, which ffprobe does not get
  * @param videoStream the argument of {@code -map} that selects the picture; null for the first one,
  *     unless the source has variants for the {@link VariantSelector}
+ * @param variantIndex the index of that picture's variant in a master playlist, or -1
  * @param audioStream the argument of {@code -map} that selects the sound; null for silence
  * @param audioTrack the number from 1 of that stream if the operator chose it, {@link #MUTED}, or
  *     else 0
@@ -38,6 +39,7 @@ record Input(
     List<String> decoderOptions,
     String url,
     @Nullable String videoStream,
+    int variantIndex,
     @Nullable String audioStream,
     int audioTrack,
     AudioChannels audioChannels,
@@ -156,6 +158,10 @@ record Input(
     return change(builder -> builder.videoStream = stream);
   }
 
+  Input withVariant(int index) {
+    return change(builder -> builder.variantIndex = index);
+  }
+
   Input withStallTimeout(Duration timeout, boolean passive) {
     return change(
         builder -> {
@@ -243,6 +249,7 @@ record Input(
     builder.protocolOptions = protocolOptions;
     builder.decoderOptions = decoderOptions;
     builder.videoStream = videoStream;
+    builder.variantIndex = variantIndex;
     builder.audioStream = audioStream;
     builder.audioTrack = audioTrack;
     builder.audioChannels = audioChannels;
@@ -268,6 +275,7 @@ record Input(
     private List<String> protocolOptions = List.of();
     private List<String> decoderOptions = List.of();
     private @Nullable String videoStream = FIRST_VIDEO;
+    private int variantIndex = -1;
     private @Nullable String audioStream = ANY_AUDIO;
     private int audioTrack;
     private AudioChannels audioChannels = AudioChannels.AUTOMATIC;
@@ -293,6 +301,7 @@ record Input(
           decoderOptions,
           url,
           videoStream,
+          variantIndex,
           audioStream,
           audioTrack,
           audioChannels,

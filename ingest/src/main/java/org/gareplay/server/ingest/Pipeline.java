@@ -304,9 +304,9 @@ final class Pipeline implements AutoCloseable {
         .convertPicture(bytes, format.width(), format.height());
   }
 
-  /** A later part of a recording may have fragments even if the first has none. */
+  /** A later part may have fragments or audio even if the first has none. */
   private boolean mayHaveFragmentedAudio() {
-    return parts.isRecording() || (fragments != null && decoder.hasAudio());
+    return parts.isRecording() || (fragments != null && (decoder.hasAudio() || parts.isLiveHls()));
   }
 
   private boolean isUntimed() {

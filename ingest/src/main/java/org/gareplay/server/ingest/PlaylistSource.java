@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets ffmpeg open an input. If that is an HLS or DASH recording that it would not decode whole,
- * this continues with a playlist for each part instead.
+ * this continues with a playlist for each part instead; if it is live HLS, with a {@link
+ * LiveHlsSource}.
  */
 final class PlaylistSource implements Source {
   /** {@link Manifest#resolveUrl} has checked every URL of a part. */
@@ -27,6 +28,8 @@ final class PlaylistSource implements Source {
   private boolean started;
   private boolean manifestRead;
   private volatile boolean recording;
+  private volatile @Nullable Source liveSource;
+  private volatile boolean closed;
 
   PlaylistSource(Input input) {
     this.input = input;
@@ -45,6 +48,10 @@ final class PlaylistSource implements Source {
         return Part.ofInput(input);
       }
     }
+    Source live = liveSource;
+    if (live != null) {
+      return closed ? null : live.readPart();
+    }
     if (recordedParts.size() >= parts.size()) {
       return null;
     }
@@ -62,10 +69,14 @@ final class PlaylistSource implements Source {
   @Override
   public boolean acceptPart(SourceDescription description) throws IOException {
     boolean dash = description.format().equals("dash");
-    return manifestRead
-        || !description.isSegmented()
-        || (!dash && description.durationUs() == 0)
-        || !splitRecording(dash);
+    if (manifestRead || !description.isSegmented()) {
+      return true;
+    }
+    if (dash || description.durationUs() > 0) {
+      return !splitRecording(dash);
+    }
+    // An empty playlist may yet become a recording.
+    return description.videoCount() == 0 || !followLiveHls();
   }
 
   @Override
@@ -90,13 +101,30 @@ final class PlaylistSource implements Source {
   }
 
   @Override
+  public boolean isLiveHls() {
+    return liveSource != null;
+  }
+
+  @Override
   public List<RecordedPart> listRecordedParts() {
     return recordedParts;
   }
 
   @Override
   public void close() {
+    closed = true;
     directories.close();
+    Source live = liveSource;
+    if (live != null) {
+      live.close();
+    }
+  }
+
+  /** Returns whether a {@link LiveHlsSource} replaces the input. */
+  private boolean followLiveHls() throws IOException {
+    manifestRead = true;
+    liveSource = input.isHttp() ? LiveHlsSource.openSource(input) : null;
+    return liveSource != null;
   }
 
   /** Returns whether parts replace the input. Only ffmpeg's own requests can return a cookie. */

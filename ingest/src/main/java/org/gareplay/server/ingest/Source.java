@@ -31,6 +31,11 @@ interface Source extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether the parts hold the segments of live HLS, which ffmpeg then cannot tell. */
+  default boolean isLiveHls() {
+    return false;
+  }
+
   /** Returns what was read instead of the input itself, after the last part. */
   default List<RecordedPart> listRecordedParts() {
     return List.of();

@@ -78,6 +78,11 @@ record SourceDescription(
         List.copyOf(indexes));
   }
 
+  /** Describes the live HLS source whose concatenated segments ffmpeg has opened. */
+  SourceDescription toLiveHls() {
+    return new SourceDescription("hls", 0, false, mp4, fragmentBrand, videoCount, audioIndexes);
+  }
+
   /** Returns whether the input arrives in segments of several seconds. */
   boolean isSegmented() {
     return format.equals("hls") || format.equals("dash");

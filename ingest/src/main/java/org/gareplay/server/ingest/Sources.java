@@ -25,6 +25,9 @@ final class Sources {
     if (input.relayed()) {
       return new ByteStreamSource(input, new Relay(input));
     }
+    if (RtpConnection.supportsInput(input)) {
+      return new ByteStreamSource(input, new RtpConnection(input));
+    }
     Path file = input.findRecordedFile();
     return file == null
         ? openLocation(input)

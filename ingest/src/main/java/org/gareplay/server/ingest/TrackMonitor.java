@@ -3,7 +3,7 @@ package org.gareplay.server.ingest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognises changed tracks in a live source that no {@link PartSplitter} sees, such as HLS. Each
+ * Recognises changed tracks in a live source that no {@link PartSplitter} sees, such as RTSP. Each
  * judgement covers a number of frames, so it does not depend on the host's speed.
  */
 final class TrackMonitor {

@@ -56,14 +56,16 @@ final class VariantSelector {
 
   private static Input selectStreams(Input input, JsonNode result, int videoIndex) {
     Input selected = input.withVideo("0:" + videoIndex);
-    if (input.audioStream() == null || input.selectsAudioTrack()) {
-      return selected;
-    }
-    for (JsonNode program : result.path("programs")) {
-      JsonNode streams = program.path("streams");
+    // ffmpeg creates one program per variant, in the order of the master playlist.
+    JsonNode programs = result.path("programs");
+    for (int index = 0; index < programs.size(); index++) {
+      JsonNode streams = programs.get(index).path("streams");
       if (streams.findValuesAsText("index").contains(Integer.toString(videoIndex))) {
+        selected = selected.withVariant(index);
         for (JsonNode stream : streams) {
-          if (stream.path("codec_type").asText().equals("audio")) {
+          if (stream.path("codec_type").asText().equals("audio")
+              && input.audioStream() != null
+              && !input.selectsAudioTrack()) {
             return selected.withAudio(
                 "0:" + stream.path("index").asInt() + "?", input.audioChannels());
           }

@@ -14,11 +14,16 @@ final class TestWebServer implements AutoCloseable {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
+  private volatile boolean cookieEnabled;
+
   TestWebServer(boolean chunked, Content content) throws IOException {
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
+            if (cookieEnabled) {
+              exchange.getResponseHeaders().add("Set-Cookie", "session=1");
+            }
             byte[] body = content.readBody(exchange.getRequestURI().getPath().substring(1));
             if (body == null) {
               exchange.sendResponseHeaders(503, -1);
@@ -29,6 +34,10 @@ final class TestWebServer implements AutoCloseable {
           }
         });
     server.start();
+  }
+
+  void enableCookie() {
+    cookieEnabled = true;
   }
 
   String getUrl(String name) {

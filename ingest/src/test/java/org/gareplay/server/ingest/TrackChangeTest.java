@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -30,6 +32,7 @@ class TrackChangeTest {
     UPLOAD,
     LISTENER,
     PIPE,
+    RTP,
     HTTP
   }
 
@@ -46,6 +49,7 @@ class TrackChangeTest {
         "LISTENER|mpegts -c:a mp2|-mpegts_flags latm -c:a aac",
         "LISTENER|flv|-c:v flv -c:a pcm_s16le -ar 44100",
         "LISTENER|mpeg -c:a mp2|-c:v mpeg2video",
+        "RTP|mpegts -c:a mp2|-mpegts_start_pid 400 -c:v mpeg2video -c:a ac3",
         "PIPE|mpegts -mpegts_m2ts_mode 1 -c:a ac3|-c:a pcm_bluray",
         "HTTP|mpegts -c:a mp2|-mpegts_start_pid 400 -mpegts_pmt_start_pid 500",
         "FILE|mpegts -c:a mp2|-mpegts_start_pid 400 -c:v libx265 -x265-params log-level=0",
@@ -144,7 +148,10 @@ class TrackChangeTest {
     }
   }
 
-  /** ffmpeg itself fetches the segments, so only a new connection can follow the change. */
+  /**
+   * With a cookie, ffmpeg itself fetches the segments, so only a new connection can follow the
+   * change.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"-c:a mp2", "-streamid 1:0x201", "-c:v mpeg2video"})
   void reportsAChangeInLiveHls(String change) throws Exception {
@@ -152,8 +159,11 @@ class TrackChangeTest {
     Files.write(
         directory.resolve("1.ts"),
         createStream("-vf negate -output_ts_offset 2 -tables_version 1 -f mpegts " + change));
-    try (TestFileServer server = new TestFileServer(directory)) {
-      String url = server.getUrl(writeLivePlaylist("0.ts", "1.ts"));
+    writeLivePlaylist("0.ts", "1.ts");
+    try (TestWebServer server =
+        new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)))) {
+      server.enableCookie();
+      String url = server.getUrl("live.m3u8");
 
       assertThatThrownBy(() -> readLocation(url, 9))
           .hasMessageMatching(".*(added an audio track|codec may have changed)");
@@ -225,6 +235,15 @@ class TrackChangeTest {
         }
         yield recording.get();
       }
+      case RTP -> {
+        int port = LiveSourceTest.findFreePort();
+        Input input = new CameraInput("rtp://127.0.0.1:" + port, null, false).resolveInput();
+        try (Pipeline pipeline = new Pipeline(input, TestVideos.SMALL_FORMAT)) {
+          TransportTest.awaitBinding("udp", port);
+          sendRtp(stream, port);
+          yield Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 3);
+        }
+      }
       case PIPE -> {
         assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
         FutureTask<Recording> recording = startReader(file.toString());
@@ -234,6 +253,25 @@ class TrackChangeTest {
         yield recording.get();
       }
     };
+  }
+
+  /** Sends a further 2 s, because RTP has no end. Every tenth packet overtakes its predecessor. */
+  private void sendRtp(byte[] stream, int port) throws IOException {
+    ByteArrayOutputStream extended = new ByteArrayOutputStream();
+    extended.write(stream);
+    extended.write(createStream("-t 2 -c:a mp2 -output_ts_offset 7 -f mpegts"));
+    byte[] bytes = extended.toByteArray();
+    int payloadBytes = 7 * TransportStreamDemuxer.PACKET_BYTES;
+    try (DatagramChannel sender = DatagramChannel.open()) {
+      for (int position = 0; position < bytes.length / payloadBytes - 1; position++) {
+        int index = position % 10 >= 8 ? position ^ 1 : position;
+        ByteBuffer packet = ByteBuffer.allocate(12 + payloadBytes);
+        packet.putChar((char) 0x8021).putChar((char) (65_500 + index)).putInt(0).putInt(1);
+        packet.put(bytes, index * payloadBytes, payloadBytes);
+        sender.send(packet.flip(), new InetSocketAddress("127.0.0.1", port));
+        Pacer.sleepUntil(System.nanoTime() + 2_000_000);
+      }
+    }
   }
 
   private static FutureTask<Recording> startReader(String location) {
