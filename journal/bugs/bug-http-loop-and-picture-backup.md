@@ -6,4 +6,4 @@
 - **Fix:** MPEG-TS reaches the decoder [through a pipe](../decoder-restarts.md), and is opened again at its end. The pipeline repeats a single picture itself.
 - **Test:** `RepeatedUrlTest`.
 - **Cost:** The picture is fetched once each time that the backup starts.
-- **Still open:** Seen by one test only, and not traced: `--loop` misplaces sound that is shorter than the video, and loses about 1 s of sound per repeat with an edit list.
+- **Related:** [`--loop` misplaced sound](bug-loop-misplaces-sound.md).

@@ -130,6 +130,7 @@ final class PublishCommand implements Callable<Integer> {
         last = stopping || segmentCount == maxSegmentCount;
       }
       publisher.setOnBackup(camera.isOnBackup());
+      publisher.setSkippedMs(camera.getSkippedMs());
       publisher.addChunk(
           chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
     }

@@ -33,6 +33,14 @@ public interface Camera extends Closeable {
   }
 
   /**
+   * Returns the live video that a buffered source has skipped so far. The buffer hides such a gap
+   * from the chunks' capture times, in which the origin finds other dropped video.
+   */
+  default long getSkippedMs() {
+    return 0;
+  }
+
+  /**
    * Blocks until the next chunk has been captured. If the source ends or is interrupted within a
    * segment, an empty chunk closes that segment. After an interruption, the next segment starts
    * with a key frame.

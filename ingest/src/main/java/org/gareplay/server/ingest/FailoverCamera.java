@@ -63,6 +63,11 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
+  public long getSkippedMs() {
+    return primary.getSkippedMs();
+  }
+
+  @Override
   public boolean hasEnded() {
     return lastDelivered && deferredChunk == null;
   }

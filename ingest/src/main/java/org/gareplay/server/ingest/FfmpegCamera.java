@@ -48,7 +48,7 @@ public final class FfmpegCamera implements Camera {
   private final Repetition repetition;
   private final VideoFormat format;
   private final @Nullable RtmpListener listener;
-  private RepeatFilter repeatFilter = new RepeatFilter();
+  private volatile RepeatFilter repeatFilter = new RepeatFilter();
   private Source latestSource = Source.ofParts(List.of());
   private volatile Pipeline pipeline;
   private Pacer pacer = new Pacer();
@@ -131,6 +131,11 @@ public final class FfmpegCamera implements Camera {
     return !canResume()
         && (!input.live() || decoder.isFinite() || decoder.hasEnded())
         && pipeline.peekChunk() == null;
+  }
+
+  @Override
+  public long getSkippedMs() {
+    return knownLive ? repeatFilter.getSkippedUs() / 1000 : 0;
   }
 
   @Override

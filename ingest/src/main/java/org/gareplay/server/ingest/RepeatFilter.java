@@ -19,6 +19,9 @@ final class RepeatFilter {
   /** A longer step between two published pictures is a segment that could not be fetched. */
   private static final long MIN_GAP_US = 300_000;
 
+  /** Less is not reported as dropped video for any other source either. */
+  private static final long MIN_SKIP_US = 750_000;
+
   private record Fingerprint(long timestampUs, long checksum) {}
 
   private final Set<Fingerprint> fingerprints = new LinkedHashSet<>();
@@ -29,6 +32,8 @@ final class RepeatFilter {
 
   private boolean onlyStillPictures;
   private int awaitedPictureCount;
+  private long intervalUs;
+  private long skippedUs;
 
   synchronized void startConnection() {
     awaitedPictureCount = fingerprints.isEmpty() ? 0 : RESUME_PICTURE_COUNT;
@@ -55,12 +60,30 @@ final class RepeatFilter {
       return false;
     }
     awaitedPictureCount = 0;
+    if (!fingerprints.isEmpty()) {
+      recordStep(timestampUs - lastPublished.timestampUs());
+    }
     lastPublished = fingerprint;
     fingerprints.add(fingerprint);
     if (fingerprints.size() > MAX_FINGERPRINT_COUNT) {
       fingerprints.remove(fingerprints.iterator().next());
     }
     return true;
+  }
+
+  /** Returns the source's time that is missing between the admitted pictures. */
+  synchronized long getSkippedUs() {
+    return skippedUs;
+  }
+
+  /** A step that the frame rate explains, or a jump to unrelated timestamps, skips nothing. */
+  private void recordStep(long stepUs) {
+    if (intervalUs > 0
+        && stepUs > Math.max(MIN_SKIP_US, 3 * intervalUs)
+        && stepUs < FragmentTracker.MAX_FRAGMENT_US) {
+      skippedUs += stepUs - intervalUs;
+    }
+    intervalUs = stepUs;
   }
 
   private boolean isOld(Fingerprint picture) {

@@ -127,6 +127,27 @@ class LiveHlsTest {
     checkPlaylist("live.m3u8");
   }
 
+  @Test
+  void countsAnUnavailableSegmentAsSkipped() throws IOException {
+    StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:1\n");
+    for (int index = 0; index < 3; index++) {
+      Files.write(directory.resolve(index + ".ts"), createTransportStream(index, ""));
+      playlist.append(SEGMENT_TAG + index + ".ts\n");
+    }
+    Files.delete(directory.resolve("1.ts"));
+    Path file = Files.writeString(directory.resolve("live.m3u8"), playlist);
+
+    try (TestFileServer server = new TestFileServer(directory);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl(file), null, false), TestVideos.SMALL_FORMAT)) {
+      Recording.readSegments(camera.getFormat(), camera::readChunk, 1);
+      assertThat(camera.readChunk()).isNotNull();
+
+      assertThat(camera.getSkippedMs()).isBetween(1950L, 2050L);
+    }
+  }
+
   private byte[] createTransportStream(int index, String change) throws IOException {
     String options = "-c:a mp2 -output_ts_offset 1 -f mpegts " + (index == 1 ? change : "");
     return Files.readAllBytes(createSegment(directory.resolve("segment"), index, options.strip()));

@@ -792,7 +792,7 @@ components:
           properties:
             dropped:
               type: array
-              description: The streams that have dropped live video in this match.
+              description: The streams that have dropped live video in this match. Only the leader knows what live HLS or DASH has skipped.
               items:
                 type: object
                 properties:

@@ -44,6 +44,22 @@ class DroppedVideoTest extends ShortSegmentFixture {
     }
   }
 
+  @Test
+  void shouldReportVideoThatABufferedSourceSkipsWithoutAPause() {
+    cluster.advanceMs(2000);
+    cluster.publisher.setSkippedMs(2000);
+    cluster.advanceMs(2000);
+    assertThat(getRecentMs()).isEqualTo(2000);
+
+    cluster.advanceMs(DropDetector.WINDOW_MS);
+    cluster.publisher.setSkippedMs(3000);
+    cluster.advanceMs(2000);
+
+    assertThat(getRecentMs()).isEqualTo(1000);
+    assertThat(cluster.getOrigin(cluster.getLeaderId()).getStatus().ingest().sumDroppedMs())
+        .isEqualTo(3000);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"outage", "stop", "restart", "catch-up", "bursts", "slow clock"})
   void shouldReportNoDropWhileNoVideoIsLost(String event) {

@@ -68,6 +68,7 @@ public final class Publisher {
   private OriginMessage.@Nullable Refusal rejection;
 
   private boolean onBackup;
+  private long skippedMs;
   private boolean mainCamera;
   private String spoolLocation = "";
   private long nextRecountUs;
@@ -141,6 +142,11 @@ public final class Publisher {
   /** Tells the operator whether a backup input replaces the camera. */
   public void setOnBackup(boolean onBackup) {
     this.onBackup = onBackup;
+  }
+
+  /** Tells the operator how much video the camera's source has skipped in this run. */
+  public void setSkippedMs(long skippedMs) {
+    this.skippedMs = skippedMs;
   }
 
   /** Ranks the stream first, unless it has been first or an operator has ranked it. */
@@ -398,7 +404,12 @@ public final class Publisher {
       spool.recountWithheldSegments();
     }
     return new PublisherReport(
-        onBackup, mainCamera, spoolLocation, spool.getWithheldCount(), !isReportConfirmed());
+        onBackup,
+        skippedMs,
+        mainCamera,
+        spoolLocation,
+        spool.getWithheldCount(),
+        !isReportConfirmed());
   }
 
   private OriginMessage.PublisherState getState() {

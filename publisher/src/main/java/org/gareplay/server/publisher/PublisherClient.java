@@ -225,6 +225,11 @@ public final class PublisherClient implements AutoCloseable {
     runner.submitEvent(nowUs -> publisher.setCaptureContext(context));
   }
 
+  /** See {@link Publisher#setSkippedMs}. */
+  public void setSkippedMs(long skippedMs) {
+    runner.submitEvent(nowUs -> publisher.setSkippedMs(skippedMs));
+  }
+
   /** See {@link Publisher#setOnBackup}. */
   public void setOnBackup(boolean onBackup) {
     runner.submitEvent(nowUs -> publisher.setOnBackup(onBackup));

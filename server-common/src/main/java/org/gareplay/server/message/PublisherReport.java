@@ -7,6 +7,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * What a publisher's probe says about its camera and its spool.
  *
  * @param onBackup whether a backup input replaces the camera
+ * @param skippedMs the video that the camera's source has skipped in this run
  * @param mainCamera whether a new stream should rank first
  * @param spoolLocation identifies the spool across runs, and tells an operator where it is
  * @param withheldCount the segments that wait in the spool for an operator's decision
@@ -14,15 +15,17 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record PublisherReport(
     boolean onBackup,
+    long skippedMs,
     boolean mainCamera,
     String spoolLocation,
     int withheldCount,
     boolean confirmationRequested) {
-  public static final PublisherReport NONE = new PublisherReport(false, false, "", 0, false);
+  public static final PublisherReport NONE = new PublisherReport(false, 0, false, "", 0, false);
 
   static PublisherReport readFrom(WireReader in) {
     return new PublisherReport(
         in.readBoolean(),
+        in.readInt32("skipped duration", 0, Integer.MAX_VALUE),
         in.readBoolean(),
         in.readString(),
         in.readInt32("withheld count", 0, Integer.MAX_VALUE),
@@ -30,7 +33,8 @@ public record PublisherReport(
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeBoolean(onBackup).writeBoolean(mainCamera);
+    writer.writeBoolean(onBackup).writeInt32((int) Math.min(skippedMs, Integer.MAX_VALUE));
+    writer.writeBoolean(mainCamera);
     writer.writeString(spoolLocation).writeInt32(withheldCount).writeBoolean(confirmationRequested);
   }
 }

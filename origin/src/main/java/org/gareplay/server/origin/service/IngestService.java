@@ -46,6 +46,7 @@ public final class IngestService {
   private final SegmentNumbering numbering;
   private final SegmentAcknowledger acknowledger;
   private final WithheldReports withheldReports;
+  private final SkipReports skipReports = new SkipReports();
 
   public IngestService(
       Replica replica,
@@ -85,8 +86,10 @@ public final class IngestService {
   }
 
   public IngestStatus getStatus() {
+    long nowMs = time.getNowMs();
     return new IngestStatus(
-        state.getDrops().listDroppedVideo(time.getNowMs()), withheldReports.listRecords());
+        skipReports.mergeDroppedVideo(state.getDrops().listDroppedVideo(nowMs), nowMs),
+        withheldReports.listRecords());
   }
 
   public void onEntryApplied(MatchEntry entry) {
@@ -114,6 +117,8 @@ public final class IngestService {
       return;
     }
     if (session.publisherId == probe.publisherId()) {
+      skipReports.recordReport(
+          probe.stream(), probe.publisherId(), report.skippedMs(), time.getNowMs());
       answerPublisher(session, client, probe);
     } else {
       answerStandby(session, client, probe);
