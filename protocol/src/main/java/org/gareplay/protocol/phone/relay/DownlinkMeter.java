@@ -18,12 +18,20 @@ final class DownlinkMeter {
    */
   private static final long DOUBLING_US = 3_000_000;
 
-  /** A rate that returns after such a rise is the link's own, and rises this many times slower. */
-  private static final int CONFIRMED_SLOWDOWN = 10;
+  /**
+   * A rate that returns after such a rise then doubles only in the time for which it has lasted, up
+   * to this. An overload of seconds is thus forgotten in seconds, and a slow link is seldom tested.
+   */
+  private static final long MAX_DOUBLING_US = 30_000_000;
 
   private final Deque<Integer> samplesKbps = new ArrayDeque<>();
   private int kbps;
   private int confirmedKbps;
+  private long confirmedDoublingUs = DOUBLING_US;
+
+  /** When the rate last changed by a factor of two. */
+  private long changedAtUs;
+
   private long sampledAtUs;
 
   /** The long pauses since then. They do not count, or a returning head would be flooded. */
@@ -41,21 +49,8 @@ final class DownlinkMeter {
       return;
     }
     if (burstBytes >= MIN_BURST_BYTES) {
-      int sampleKbps =
-          (int) Math.min(0xffff, 8000L * burstBytes / Math.max(1, endedAtUs - startedAtUs));
-      if (nowUs - sampledAtUs > 2 * DOUBLING_US) {
-        samplesKbps.clear();
-      }
-      if (nowUs - sampledAtUs > DOUBLING_US && sampleKbps < 2 * kbps) {
-        confirmedKbps = Math.max(confirmedKbps, kbps);
-      }
-      sampledAtUs = nowUs;
-      idleUs = 0;
-      samplesKbps.addLast(sampleKbps);
-      if (samplesKbps.size() > SAMPLE_COUNT) {
-        samplesKbps.removeFirst();
-      }
-      kbps = samplesKbps.stream().sorted().skip(samplesKbps.size() / 2).findFirst().orElse(0);
+      addSample(
+          nowUs, (int) Math.min(0xffff, 8000L * burstBytes / Math.max(1, endedAtUs - startedAtUs)));
     }
     if (nowUs - Math.max(startedAtUs, sampledAtUs) > DOUBLING_US) {
       idleUs += nowUs - Math.max(startedAtUs, sampledAtUs);
@@ -65,6 +60,27 @@ final class DownlinkMeter {
     burstBytes = 0;
   }
 
+  private void addSample(long nowUs, int sampleKbps) {
+    if (getKbps() > kbps && sampleKbps < 2 * kbps) {
+      confirmedKbps = Math.max(confirmedKbps, kbps);
+      confirmedDoublingUs =
+          Math.min(MAX_DOUBLING_US, Math.max(confirmedDoublingUs, nowUs - changedAtUs));
+    }
+    if (nowUs - sampledAtUs > 2 * DOUBLING_US) {
+      samplesKbps.clear();
+    }
+    sampledAtUs = nowUs;
+    idleUs = 0;
+    samplesKbps.addLast(sampleKbps);
+    if (samplesKbps.size() > SAMPLE_COUNT) {
+      samplesKbps.removeFirst();
+    }
+    int medianKbps =
+        samplesKbps.stream().sorted().skip(samplesKbps.size() / 2).findFirst().orElse(0);
+    changedAtUs = medianKbps > 2 * kbps || 2 * medianKbps < kbps ? nowUs : changedAtUs;
+    kbps = medianKbps;
+  }
+
   /** Returns the rate, or 0 if it is unknown. */
   int getKbps() {
     double doublingCount =
@@ -72,7 +88,8 @@ final class DownlinkMeter {
     double limitKbps =
         confirmedKbps == 0
             ? 0xffff
-            : Math.max(kbps, confirmedKbps) * StrictMath.pow(2, doublingCount / CONFIRMED_SLOWDOWN);
+            : Math.max(kbps, confirmedKbps)
+                * StrictMath.pow(2, doublingCount * DOUBLING_US / confirmedDoublingUs);
     return (int)
         Math.min(
             Math.min(0xffff, limitKbps),

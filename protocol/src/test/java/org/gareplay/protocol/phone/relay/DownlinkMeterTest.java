@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DownlinkMeterTest {
   private final DownlinkMeter meter = new DownlinkMeter();
@@ -46,7 +45,6 @@ class DownlinkMeterTest {
 
   /** An overloaded tower slows the bursts, and the edge withholds video between them. */
   @Test
-  @ExpectedToFail("A second low measurement counts as the link's own rate")
   void shouldForgetRateThatWasMeasuredTwiceInOneOverload() {
     receiveBursts(10, 20);
     receiveBursts(1, 1);
@@ -56,6 +54,17 @@ class DownlinkMeterTest {
     receiveBursts(20, 1);
 
     assertThat(meter.getKbps()).isGreaterThan(4000);
+  }
+
+  @Test
+  void shouldForgetRateThatRefutedARiseDuringAShortOverload() {
+    receiveBursts(1, 20);
+    receiveBursts(5, 1);
+    receiveBursts(1, 20);
+
+    receiveBursts(20, 1);
+
+    assertThat(meter.getKbps()).isGreaterThan(1000);
   }
 
   /** Receives one burst per second, of stripes of 1,000 bytes that arrive at 200 kbit/s. */
