@@ -12,7 +12,9 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -216,6 +218,25 @@ class MemberRelayTest {
     assertThat(member.listBroadcasts(FrameBody.Data.class))
         .map(FrameBody.Data::generationId)
         .containsAll(ids);
+  }
+
+  @Test
+  void shouldAdvertiseOnlyTheRequestedStream() {
+    member.receiveSegment(segment, 0);
+    member.receiveFromMember(segment.createFeedback(member.id, 10));
+    TestSegment requested = network.origin.captureSegment(LIVE_ID, 8_000, true);
+    member.receiveSegment(requested, 0);
+    member.receiveSegment(network.origin.captureSegment(TestOrigin.GOAL_CAMERA_ID, 8_000, true), 0);
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.RecordCopy.class))
+        .map(copy -> copy.record().getBody())
+        .filteredOn(Manifest.class::isInstance)
+        .map(body -> ((Manifest) body).segment())
+        .containsOnly(requested.getManifest().segment());
+    assertThat(member.listBroadcasts(FrameBody.Offer.class))
+        .flatMap(FrameBody.Offer::generationIds)
+        .containsOnly(requested.getGeneration(0).id(), requested.getGeneration(1).id());
   }
 
   private List<FrameBody.Data> requestSymbols(int relayId, int symbolCount) {

@@ -1,10 +1,13 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.Arrays;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
@@ -16,6 +19,12 @@ public final class HeadActivity {
 
   /** Below this share of a generation, repair by heads costs more airtime than a member relay. */
   private static final double MIN_COVERAGE = 0.7;
+
+  /**
+   * A member beside heads gets at most half of the time, and half of its frames arrive. It cannot
+   * help a phone that receives this share of the channel from heads: that phone lacks airtime.
+   */
+  private static final double MIN_CHANNEL_SHARE = 0.2;
 
   private final LocalTimer timer;
   private long heardAtUs = Times.NEVER_US;
@@ -31,6 +40,11 @@ public final class HeadActivity {
   /** Smoothed proactive frames per source symbol. Repair would hide that the quotas are unheard. */
   private double coverage = 1;
 
+  /** A leaky bucket of proactive frames of any stream, which drains one per frameIntervalUs. */
+  private long drainedAtUs = Times.NEVER_US;
+
+  private long frameIntervalUs;
+
   public HeadActivity(LocalTimer timer) {
     this.timer = timer;
   }
@@ -38,6 +52,21 @@ public final class HeadActivity {
   /** Starts the time without a source, which must not count from before the phone listened. */
   public void start() {
     startedAtUs = timer.getNowUs();
+  }
+
+  /** A phone that is not {@code connected} to an edge has only members for what heads omit. */
+  public void setLinks(RadioProfile radio, Rate controlRate, boolean connected) {
+    int transmissionUs =
+        AirtimePlan.getTransmissionUs(radio, controlRate, AirtimePlan.SYMBOL_BYTES);
+    frameIntervalUs =
+        !connected ? 0 : (long) (transmissionUs / MIN_CHANNEL_SHARE / radio.getAggregation());
+  }
+
+  /** Notes a frame of the heads' live quotas, whose generation may be unknown. */
+  public void onProactiveFrame() {
+    long nowUs = timer.getNowUs();
+    drainedAtUs =
+        Math.min(nowUs + 2 * HEAD_TIMEOUT_US, Math.max(nowUs, drainedAtUs) + frameIntervalUs);
   }
 
   /** Notes a frame of any kind and sender. */
@@ -91,14 +120,18 @@ public final class HeadActivity {
     return timer.getNowUs() - heardAtUs < HEAD_TIMEOUT_US;
   }
 
-  /** Returns whether heads deliver most of each generation to this phone. */
+  /**
+   * Returns whether heads deliver most of each generation to this phone, or would with more
+   * airtime.
+   */
   public boolean isCovering() {
-    return isAudible() && coverage > MIN_COVERAGE;
+    return isAudible()
+        && (coverage > MIN_COVERAGE || drainedAtUs - timer.getNowUs() > HEAD_TIMEOUT_US / 2);
   }
 
   /** Returns whether this phone is near enough to heads that its frames would disturb theirs. */
   public boolean isReaching() {
-    return isAudible() && coverage > MIN_COVERAGE / 2;
+    return isCovering() || (isAudible() && coverage > MIN_COVERAGE / 2);
   }
 
   /** Returns when the phone last heard a head, or video from a member. */

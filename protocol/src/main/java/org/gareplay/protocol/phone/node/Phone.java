@@ -312,6 +312,7 @@ public final class Phone implements PhoneNode {
     if (frame.body() instanceof FrameBody.Data data) {
       if (data.probe() != null) {
         deliveryMeter.countReceivedFrame(receivedAtUs, data.probe());
+        heads.onProactiveFrame();
       }
       onDataFrame(frame, data, snrDb);
     } else {
@@ -458,6 +459,7 @@ public final class Phone implements PhoneNode {
     timer.setNowUs(nowUs);
     timer.resetTimer(nowUs + MAX_TIMER_INTERVAL_US);
     receiver.updateDeficits();
+    heads.setLinks(sender.getProfile(), sender.getControlRate(), !edge.isSearching());
     budget.setSources(heads.isReaching(), !edge.isSearching());
     head.onTimer();
     int block = survey.selectBlock(heads.isCovering(), head.isOnlyHead());

@@ -1,7 +1,9 @@
 package org.gareplay.protocol.phone.relay;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.content.ContentEngine;
@@ -23,6 +25,8 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -81,6 +85,7 @@ public final class MemberRelay {
   private final SendQueue symbols;
   private final FloodDetector falseRequests = new FloodDetector(MAX_FALSE_RATE);
   private final RecordQueue recordQueue = new RecordQueue();
+  private final Map<Integer, Long> namedAtUsByStreamId = new HashMap<>();
   private List<Long> offeredIds = new ArrayList<>();
   private double offerChance;
   private long offerRequestedAtUs = Times.NEVER_US;
@@ -144,6 +149,17 @@ public final class MemberRelay {
     return timer.getNowUs() - namedAtUs < SERVICE_TIMEOUT_US;
   }
 
+  private boolean isServing(int streamId) {
+    return isServing()
+        && namedAtUs - namedAtUsByStreamId.getOrDefault(streamId, Times.NEVER_US)
+            < SERVICE_TIMEOUT_US;
+  }
+
+  private void renewService(GenerationState generation) {
+    namedAtUsByStreamId.values().removeIf(atUs -> timer.getNowUs() - atUs > SERVICE_TIMEOUT_US);
+    namedAtUsByStreamId.put(generation.segment.id.streamId(), timer.getNowUs());
+  }
+
   /** Notes a report, and returns whether its sender keeps claiming impossible deficits. */
   public boolean detectForgery(Frame frame, FrameBody.Feedback feedback) {
     for (Deficit deficit : feedback.deficits()) {
@@ -179,6 +195,7 @@ public final class MemberRelay {
       powerDbm = sender.getProfile().maxPowerDbm();
       namedAtUs = timer.getNowUs();
       waitingSinceUs = symbols.hasWork() ? waitingSinceUs : timer.getNowUs();
+      renewService(generation);
       symbols.addStripe(generation, stripe);
     }
   }
@@ -223,6 +240,7 @@ public final class MemberRelay {
       GenerationState generation = findServable(deficit);
       if (generation != null
           && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY || allowedSavedCount > 0)) {
+        renewService(generation);
         allowedSavedCount -= deficit.symbolCount();
         measureDelivery(generation, deficit.symbolCount());
         symbols.addRepair(generation, deficit.symbolCount(), feedback.stallCount());
@@ -317,15 +335,27 @@ public final class MemberRelay {
   }
 
   public void onGenerationCompleted(GenerationState generation) {
-    if (isServing() && offeredIds.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
+    if (isServing(generation.segment.id.streamId())
+        && offeredIds.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
       offeredIds.add(generation.info.id());
       advertiseRecord(generation.record);
     }
   }
 
-  /** Passes a new record on to the phones that depend on this member. */
+  private boolean isRequested(RecordBody body) {
+    if (body instanceof Manifest manifest) {
+      return isServing(manifest.segment().streamId());
+    }
+    return body instanceof GenerationAnnouncement announcement
+        ? isServing(announcement.generation().segment().streamId())
+        : isServing();
+  }
+
+  /**
+   * Passes a new record on to the phones that depend on this member, unless it is another stream's.
+   */
   public void advertiseRecord(SignedRecord record) {
-    if (isServing()) {
+    if (isRequested(record.getBody())) {
       recordQueue.addBroadcasts(record, record.getBody() instanceof GenerationAnnouncement ? 1 : 2);
       recordsDueUs = timer.getNowUs();
       timer.scheduleTimer(recordsDueUs);
