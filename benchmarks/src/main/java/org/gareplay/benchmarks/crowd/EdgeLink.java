@@ -44,6 +44,7 @@ final class EdgeLink {
   private @Nullable Channel securedChannel;
   private @Nullable Channel channel;
   private boolean attempting;
+  private boolean messageReceived;
   private int failureCount;
   private long unansweredSinceUs = Times.FOREVER_US;
 
@@ -76,6 +77,10 @@ final class EdgeLink {
     flushOutbox();
   }
 
+  boolean isConnecting() {
+    return channel != null && channel.isActive() && !messageReceived;
+  }
+
   private void flushOutbox() {
     Channel target = securedChannel;
     if (target != null) {
@@ -89,6 +94,7 @@ final class EdgeLink {
 
   private void connectChannel() {
     failureCount++;
+    messageReceived = false;
     ChannelFuture connection =
         new Bootstrap()
             .group(loop)
@@ -131,6 +137,7 @@ final class EdgeLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
       failureCount = 0;
+      messageReceived = true;
       unansweredSinceUs = Times.FOREVER_US;
       receiver.accept(ByteBufUtil.getBytes(message));
     }

@@ -218,6 +218,12 @@ final class LightPhone implements PhoneHost {
   }
 
   @Override
+  public boolean isConnecting(int edgeId) {
+    EdgeLink link = linksByEdgeId.get(edgeId);
+    return link != null && link.isConnecting();
+  }
+
+  @Override
   public RadioProfile getRadioProfile() {
     throw new UnsupportedOperationException("a light phone has no radio");
   }

@@ -81,6 +81,10 @@ final class EdgeConnection implements AutoCloseable {
     return responsePending && System.nanoTime() - responsePendingSinceNs > RESPONSE_TIMEOUT_NS;
   }
 
+  boolean isConnecting() {
+    return tcpSocket.isConnected() && !closed && !messageReceived;
+  }
+
   boolean isClosed() {
     return closed;
   }

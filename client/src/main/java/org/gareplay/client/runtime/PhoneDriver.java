@@ -331,6 +331,11 @@ public final class PhoneDriver implements AutoCloseable {
     }
 
     @Override
+    public boolean isConnecting(int edgeId) {
+      return device.tower().isConnecting(edgeId);
+    }
+
+    @Override
     public long getWallClockMs() {
       return System.currentTimeMillis();
     }

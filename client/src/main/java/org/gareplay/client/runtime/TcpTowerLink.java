@@ -58,6 +58,12 @@ public final class TcpTowerLink implements TowerLink {
   }
 
   @Override
+  public synchronized boolean isConnecting(int edgeId) {
+    EdgeConnection connection = connections.get(edgeId);
+    return connection != null && connection.isConnecting();
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
     connections.values().forEach(EdgeConnection::close);

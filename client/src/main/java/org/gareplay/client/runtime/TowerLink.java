@@ -13,6 +13,11 @@ public interface TowerLink extends AutoCloseable {
   /** Queues a message without blocking, and connects to the edge if necessary. */
   void sendMessage(int edgeId, byte[] message);
 
+  /** Returns whether an edge's host has accepted a connection, on which no message has arrived. */
+  default boolean isConnecting(int edgeId) {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -47,10 +47,12 @@ class TcpTowerLinkTest {
   void messagesHaveALengthPrefixInBothDirections() throws Exception {
     try (Socket socket = sendUntilConnected()) {
       assertThat(socket.getInputStream().readNBytes(6)).containsExactly(0, 0, 0, 2, 7, 8);
+      assertThat(link.isConnecting(0)).isTrue();
       socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 9, 0, 0, 0, 0});
 
       assertThat(received.take()).containsExactly(9);
       assertThat(received.take()).isEmpty();
+      assertThat(link.isConnecting(0)).isFalse();
     }
   }
 

@@ -22,6 +22,11 @@ public interface PhoneHost {
    */
   void sendToEdge(int edgeId, byte[] message);
 
+  /** Returns whether an edge's host has accepted a connection, on which no message has arrived. */
+  default boolean isConnecting(int edgeId) {
+    return false;
+  }
+
   /** Returns the remaining charge, from 0 to 1. */
   double getBatteryLevel();
 

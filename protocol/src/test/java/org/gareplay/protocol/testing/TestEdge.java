@@ -1,7 +1,9 @@
 package org.gareplay.protocol.testing;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -32,6 +34,14 @@ public final class TestEdge implements EdgeHost {
   /** The input lag that the host reports; it does not delay any message. */
   public long inputLagUs;
 
+  /** For how long a phone's first message since the edge's start delays those of all phones. */
+  public long handshakeUs;
+
+  /** For how much longer it delays that phone's own messages. */
+  public long connectDelayUs;
+
+  private final Map<Integer, Long> connectedTimesUs = new HashMap<>();
+  private long busyUntilUs;
   private final TestNetwork network;
   private final int id;
   private final EdgeConfig config;
@@ -45,6 +55,7 @@ public final class TestEdge implements EdgeHost {
 
   /** Starts a new state machine, which has heard nothing from the origin. */
   public void restartNode() {
+    connectedTimesUs.clear();
     node = new Edge(config, this, new RlncContentEngine());
   }
 
@@ -81,6 +92,28 @@ public final class TestEdge implements EdgeHost {
   }
 
   void receiveMessage(int connectionId, byte[] message) {
+    long nowUs = network.getNowUs();
+    if (running && !connectedTimesUs.containsKey(connectionId)) {
+      busyUntilUs = Math.max(nowUs, busyUntilUs) + handshakeUs;
+      connectedTimesUs.put(connectionId, busyUntilUs + connectDelayUs);
+    }
+    long delayUs = Math.max(busyUntilUs, connectedTimesUs.getOrDefault(connectionId, 0L)) - nowUs;
+    if (delayUs > 0) {
+      network.scheduleTask(delayUs, () -> deliverMessage(connectionId, message));
+    } else {
+      deliverMessage(connectionId, message);
+    }
+  }
+
+  /** Returns whether a handshake, or the first answer after it, is under way. */
+  boolean isConnecting(int connectionId) {
+    Long connectedAtUs = connectedTimesUs.get(connectionId);
+    return handshakeUs + connectDelayUs > 0
+        && connectedAtUs != null
+        && network.getNowUs() < connectedAtUs + TestNetwork.TOWER_DELAY_US;
+  }
+
+  private void deliverMessage(int connectionId, byte[] message) {
     if (running && phonesConnected) {
       node.onPhoneMessage(network.getNowUs(), connectionId, message);
     }

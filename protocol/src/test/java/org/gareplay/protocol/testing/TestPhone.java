@@ -340,6 +340,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   }
 
   @Override
+  public boolean isConnecting(int edgeId) {
+    return network.edges.get(edgeId).isConnecting(id);
+  }
+
+  @Override
   public long getWallClockMs() {
     return network.getNowUs() / 1000 + wallClockErrorMs;
   }

@@ -64,7 +64,11 @@ public final class Edge implements EdgeNode {
 
   private static final int MESSAGES_PER_SECOND = 200;
 
+  /** Half the silence after which a phone looks for another edge. */
+  private static final long BUSY_LAG_US = 100_000;
+
   private final int edgeId;
+  private final EdgeHost host;
   private final KeyService keys;
   private final Downlink downlink;
   private final DownloaderBudget downloaders;
@@ -88,6 +92,7 @@ public final class Edge implements EdgeNode {
 
   public Edge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
     edgeId = config.edgeId();
+    this.host = host;
     byte[] ticketSecret = Hex.decode(config.ticketSecretHex());
     catalogue = new ContentCatalogue(host, engine);
     keys = new KeyService(ticketSecret, catalogue::getSigningKeys);
@@ -165,7 +170,15 @@ public final class Edge implements EdgeNode {
     downlink.sendMessage(
         connectionId,
         new DownlinkMessage.TimeReply(
-            requestSentAtUs, nowUs, catalogue.getTimelines().getState(nowUs), playbackCounted));
+            requestSentAtUs, nowUs, getFeedState(nowUs), playbackCounted));
+  }
+
+  private FeedState getFeedState(long nowUs) {
+    long lagUs = host.getInputLagUs();
+    return lagUs > BUSY_LAG_US
+            && catalogue.getTimelines().getState(nowUs - lagUs) != FeedState.STALE
+        ? FeedState.BUSY
+        : catalogue.getTimelines().getState(nowUs);
   }
 
   /** Updates the phone's downloader slot, and repeats a request that an outage may have lost. */

@@ -14,11 +14,18 @@ import org.gareplay.protocol.wire.Counters;
 /**
  * Chooses the edge that a phone talks to: its block's preferred edge whenever that answers and is
  * fresh. It compares edges over the same link, and leaves one only for another that answered a
- * later request, so neither a slow tower nor the phone's own link can split a cluster.
+ * later request, so neither a slow tower nor the phone's own link can split a cluster. After an
+ * outage of the preferred edge, its blocks return one at a time. See journal/edge-selection.md.
  */
 public final class EdgeSelector {
   /** Probes this far apart, and as much silence, fit twice into the failover limit. */
   private static final long PROBE_INTERVAL_US = FailoverBudget.LIMIT_US / 5;
+
+  /** An edge that has just started takes about this long for the TLS handshakes of one block. */
+  private static final long RETURN_INTERVAL_US = 300_000;
+
+  /** A member notices a failed edge with its next status, on average after this long anyway. */
+  private static final long CONNECT_TIMEOUT_US = 5_000_000;
 
   private static final int NONE = Integer.MAX_VALUE;
 
@@ -50,6 +57,11 @@ public final class EdgeSelector {
   private int alternativeRank = NONE;
 
   private long moveDueUs = Times.FOREVER_US;
+  private long movedAtUs = Times.NEVER_US;
+  private long heartbeatAtUs = Times.NEVER_US;
+
+  /** From then on, a fresh answer of the preferred edge makes the phone return. */
+  private long returnDueUs = Times.FOREVER_US;
 
   /** Creates a selector that runs {@code selectionListener} when the phone must enrol again. */
   public EdgeSelector(
@@ -114,6 +126,7 @@ public final class EdgeSelector {
       return; // Heartbeats continue, because only the downlink may be congested.
     }
     sendTo(edgeId, message);
+    heartbeatAtUs = message instanceof UplinkMessage.Heartbeat ? nowUs : heartbeatAtUs;
     unansweredSinceUs = Math.min(unansweredSinceUs, nowUs);
     if (!searching) {
       timer.scheduleTimer(getSearchDueUs());
@@ -182,7 +195,8 @@ public final class EdgeSelector {
       if (getEdgeId(choice) != senderId) {
         continue;
       }
-      if (fresh && (choice == 0 || stale)) {
+      if ((choice == 0 && pollReturn(reply.feed()))
+          || (stale && (fresh || reply.feed() == FeedState.BUSY))) {
         moveToEdge(senderId);
       } else if (reply.requestSentAtUs() > answeredUpToUs) {
         alternativeRank = Math.min(alternativeRank, choice + (fresh ? 0 : getEdgeCount()));
@@ -195,6 +209,34 @@ public final class EdgeSelector {
                     + graceUs);
       }
     }
+  }
+
+  /** Notes an answer of the preferred edge, and returns whether the phone returns there now. */
+  private boolean pollReturn(FeedState feed) {
+    long nowUs = timer.getNowUs();
+    if (feed != FeedState.FRESH) {
+      // Heads probe once per interval, so a busy edge suspends their countdown.
+      returnDueUs =
+          feed == FeedState.BUSY
+              ? Math.min(Times.FOREVER_US, returnDueUs + PROBE_INTERVAL_US)
+              : Times.FOREVER_US;
+      return false;
+    }
+    if (returnDueUs == Times.FOREVER_US) {
+      // A phone that has left by mistake splits its cluster, so it returns at once.
+      boolean outage = nowUs - movedAtUs > FailoverBudget.LIMIT_US;
+      returnDueUs = nowUs + (outage ? countEarlierBlocks() * RETURN_INTERVAL_US : 0);
+    }
+    return nowUs >= returnDueUs;
+  }
+
+  /** Counts the blocks with the same preferred edge that precede the phone's own. */
+  private int countEarlierBlocks() {
+    int count = 0;
+    for (int block = 0; block < locality.getBlock(); block++) {
+      count += locality.getVenue().getEdgeId(block, 0) == getEdgeId(0) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Moves to the preferred edge of the phone's block, which has changed. */
@@ -220,7 +262,11 @@ public final class EdgeSelector {
   }
 
   private void selectEdge(int selectedId) {
-    stale &= selectedId == edgeId;
+    if (selectedId != edgeId) {
+      stale = false;
+      movedAtUs = timer.getNowUs();
+      returnDueUs = Times.FOREVER_US;
+    }
     edgeId = selectedId;
     searching = false;
     answeredUpToUs = timer.getNowUs();
@@ -230,7 +276,23 @@ public final class EdgeSelector {
     selectionListener.run();
   }
 
+  /**
+   * Returns whether the selected edge is probably busy with handshakes, which a search would
+   * double. A phone on duty cannot wait for that.
+   */
+  private boolean isAwaitingHandshake() {
+    return !searching
+        && timer.getNowUs() >= Math.min(moveDueUs, getSearchDueUs())
+        && timer.getNowUs() - unansweredSinceUs < CONNECT_TIMEOUT_US
+        && timer.getNowUs() - heartbeatAtUs > FailoverBudget.LIMIT_US
+        && host.isConnecting(edgeId);
+  }
+
   public void onTimer() {
+    if (isAwaitingHandshake()) {
+      timer.scheduleTimer(timer.getNowUs() + PROBE_INTERVAL_US);
+      return;
+    }
     if (timer.pollDeadline(moveDueUs)) {
       moveToEdge(getEdgeId(alternativeRank));
     }

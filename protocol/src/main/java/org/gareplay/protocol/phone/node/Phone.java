@@ -49,7 +49,6 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -398,7 +397,7 @@ public final class Phone implements PhoneNode {
     boolean selected = edge.onMessage(edgeId, message);
     // An edge that is cut from the origin may have missed a step of match time.
     if (message instanceof DownlinkMessage.TimeReply reply
-        && (reply.feed() != FeedState.STALE
+        && (!reply.feed().mayBeOutdated()
             || (selected && !clock.isAheadOf(reply.requestSentAtUs(), reply.edgeTimeUs())))) {
       clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs());
     }
@@ -412,7 +411,7 @@ public final class Phone implements PhoneNode {
 
   private void onEdgeMessage(DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      records.setEdgeStale(reply.feed() == FeedState.STALE);
+      records.setEdgeStale(reply.feed().mayBeOutdated());
       head.onTimeReply(reply);
     } else if (message instanceof DownlinkMessage.Stripe stripe) {
       GenerationState generation = cache.findGeneration(stripe.generationId());

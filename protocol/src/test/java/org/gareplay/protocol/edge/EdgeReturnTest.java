@@ -1,0 +1,148 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Six blocks, which are out of each other's radio range, prefer an edge that restarts. */
+class EdgeReturnTest {
+  private static final int BLOCK_COUNT = 6;
+  private static final int PHONES_PER_BLOCK = 20;
+
+  private final TestNetwork network =
+      new TestNetwork(
+          new VenueMap(
+              IntStream.range(0, 2 * BLOCK_COUNT)
+                  .mapToObj(block -> new VenueMap.Block(1000 * block, 0, 0))
+                  .toList(),
+              2));
+  private final TestEdge preferred = network.edges.get(0);
+  private final TestEdge backup = network.edges.get(1);
+
+  @BeforeEach
+  void enrolPhones() {
+    network.edges.forEach(edge -> edge.setCapacity(TestNetwork.RADIO, 100, 200));
+    for (int index = 0; index < BLOCK_COUNT * PHONES_PER_BLOCK; index++) {
+      int block = 2 * (index / PHONES_PER_BLOCK);
+      TestPhone phone = network.addPhone(network.createConfig(block, 1 << 20));
+      phone.receiveFilter = frame -> frame.block() == block;
+      phone.subscribeStream("live");
+    }
+    runSeconds(2);
+  }
+
+  private void runSeconds(int count) {
+    IntStream.range(0, count).forEach(second -> network.runFor(SECOND_US));
+  }
+
+  private void restartPreferredEdge() {
+    preferred.running = false;
+    runSeconds(5);
+    assertThat(countPhones(backup)).isEqualTo(network.phones.size());
+    network.phones.forEach(TestPhone::clearTraffic);
+    preferred.restartNode();
+    preferred.setCapacity(TestNetwork.RADIO, 100, 200);
+    preferred.running = true;
+    network.origin.publishDirectory(false);
+  }
+
+  private static int countPhones(TestEdge edge) {
+    return edge.listClusters().stream().mapToInt(EdgeStatus.Cluster::phoneCount).sum();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 0", "0, 800000"})
+  void shouldMoveEachPhoneOnceToEdgeWithSlowHandshakes(long handshakeUs, long connectDelayUs) {
+    restartPreferredEdge();
+    preferred.handshakeUs = handshakeUs;
+    preferred.connectDelayUs = connectDelayUs;
+    runSeconds(6);
+
+    assertThat(network.phones)
+        .map(phone -> phone.listUplink(UplinkMessage.Leave.class).size())
+        .containsOnly(1);
+    assertThat(countPhones(preferred)).isEqualTo(network.phones.size());
+  }
+
+  @Test
+  void shouldLeaveSilentBackupBeforeOwnTurnToReturn() {
+    restartPreferredEdge();
+    List<Integer> headIds = backup.listHeadIds();
+    network.runUntil(() -> countPhones(preferred) > 0, 2 * SECOND_US);
+    backup.running = false;
+    network.runFor(SECOND_US / 2);
+
+    assertThat(preferred.listHeadIds()).hasSameElementsAs(headIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000000, 0", "60000000, 1"})
+  void shouldWaitForFirstAnswerOfAcceptedConnectionUntilTimeout(
+      long connectDelayUs, int expectedMoveCount) {
+    preferred.connectDelayUs = connectDelayUs;
+    TestPhone member = network.addMember();
+    runSeconds(7);
+
+    assertThat(member.listUplink(UplinkMessage.Leave.class)).hasSize(expectedMoveCount);
+    assertThat(member.getStatus().enrolled()).isTrue();
+  }
+
+  @Test
+  void shouldMoveHeadsAtOnceFromEdgeThatHangsAfterRestart() {
+    List<Integer> headIds = preferred.listHeadIds();
+    preferred.restartNode();
+    preferred.connectDelayUs = 60 * SECOND_US;
+    network.runFor(SECOND_US * 7 / 10);
+
+    assertThat(backup.listHeadIds()).hasSameElementsAs(headIds);
+  }
+
+  @Test
+  void shouldNotReturnToBusyEdge() {
+    restartPreferredEdge();
+    preferred.inputLagUs = 150_000;
+    runSeconds(4);
+    assertThat(countPhones(preferred)).isZero();
+
+    preferred.inputLagUs = 0;
+    runSeconds(3);
+    assertThat(countPhones(preferred)).isEqualTo(network.phones.size());
+  }
+
+  @Test
+  void shouldStayWhileInputLagExplainsMissingTimelines() {
+    network.phones.forEach(TestPhone::clearTraffic);
+    preferred.originConnected = false;
+    preferred.inputLagUs = SECOND_US;
+    runSeconds(1);
+    assertThat(network.phones)
+        .flatMap(phone -> phone.listUplink(UplinkMessage.Leave.class))
+        .isEmpty();
+
+    runSeconds(1);
+    assertThat(countPhones(backup)).isEqualTo(network.phones.size());
+  }
+
+  @Test
+  void shouldReturnAtOnceAfterMistakenMove() {
+    List<TestPhone> heads = network.listHeads();
+    TestPhone head = heads.get(heads.size() - 1);
+    head.receiveTowerMessage(0, new DownlinkMessage.Redirect(1).toBytes());
+    network.runFor(SECOND_US / 2);
+
+    assertThat(head.listUplink(UplinkMessage.Leave.class))
+        .containsExactly(new UplinkMessage.Leave(1), new UplinkMessage.Leave(0));
+  }
+}
