@@ -5,6 +5,8 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,15 @@ public interface GaReplayClient extends AutoCloseable {
    * {@link #requestClip} delivers from index 0 again.
    */
   void cancelClip(String clip);
+
+  /**
+   * Asks the venue to list the 10 s of a stream up to segment {@code last}, or {@link
+   * FanCut#LATEST}, as a replay for everyone. The future completes within 10 s on the protocol's
+   * thread, or is cancelled if the client closes first.
+   *
+   * @throws IllegalArgumentException if {@code stream} or {@code last} is out of range
+   */
+  CompletableFuture<CutResult> requestCut(String stream, int last);
 
   /** Applies the fan's limits on head duty, battery and mobile data. */
   void setDutyLimits(DutyLimits limits);

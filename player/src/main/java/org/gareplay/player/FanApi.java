@@ -3,6 +3,7 @@ package org.gareplay.player;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +20,12 @@ import org.gareplay.player.http.HttpError;
 import org.gareplay.player.http.Router;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.phone.cut.CutRequester;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Moment;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON API of the fan page. */
@@ -66,12 +70,35 @@ final class FanApi {
           HttpError.requireFound(session.getLeaveListener(), "leave action").run();
           exchange.setStatus(HttpStatus.SC_NO_CONTENT);
         });
+    router.addRoute("POST /api/cuts", exchange -> saveCut(exchange, client));
     router.addRoute("GET /api/clips", exchange -> listClips(exchange, catalogue));
     router.addRoute(
         "GET /api/clips/*",
         exchange ->
             exchange.sendJson(
                 describeClip(downloads.lookUpClip(exchange.getPathText()), catalogue)));
+  }
+
+  private static void saveCut(Exchange exchange, GaReplayClient client)
+      throws IOException, InterruptedException {
+    JsonNode request = exchange.readJson();
+    JsonNode last = request.path("last");
+    if (!request.path("stream").isTextual() || !(last.isMissingNode() || last.isInt())) {
+      throw new IllegalArgumentException("stream must be a name, and last a segment number");
+    }
+    CutResult result;
+    try {
+      result =
+          client
+              .requestCut(request.path("stream").textValue(), last.asInt(FanCut.LATEST))
+              .get(2 * CutRequester.TIMEOUT_US, TimeUnit.MICROSECONDS);
+    } catch (CancellationException | ExecutionException | TimeoutException e) {
+      result = CutResult.UNCONFIRMED;
+    }
+    if (result.status() != CutResult.Status.SAVED) {
+      throw new HttpError(result.status().getHttpStatus(), result.text());
+    }
+    exchange.sendJson(Exchange.createObject().put("name", result.text()));
   }
 
   static String formatConstant(Enum<?> constant) {

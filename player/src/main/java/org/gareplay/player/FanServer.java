@@ -2,6 +2,8 @@ package org.gareplay.player;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -64,11 +66,12 @@ public final class FanServer implements AutoCloseable {
     ClipCatalogue catalogue = new ClipCatalogue();
     downloads = new ClipDownloads(client, catalogue, System::nanoTime);
     session = new FanSession(client, catalogue, downloads, options, hlsClockMs);
+    // Each ticket starts at another replica, which spreads the crowd's requests.
+    List<URI> originApis = new ArrayList<>(options.originApis());
+    Collections.rotate(originApis, options.ticketToken().hashCode());
     proxy =
         new OriginProxy(
-            options.originApis(),
-            options.ticketToken(),
-            new OriginConnector(network, options.originTls()));
+            originApis, options.ticketToken(), new OriginConnector(network, options.originTls()));
     Router router = new Router();
     FanApi.addRoutes(router, client, session, catalogue, downloads);
     new MediaRoutes(session.getLivePlaylist(), session.getHlsOutput(), catalogue, downloads)

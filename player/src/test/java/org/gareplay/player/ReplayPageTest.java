@@ -10,13 +10,12 @@ import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.LocatorAssertions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.ClipEntry.Rank;
 import org.gareplay.protocol.record.ClipEntry.Run;
+import org.gareplay.protocol.tower.CutResult;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,9 +46,6 @@ class ReplayPageTest extends PageFixture {
 
   private static List<LayerChunk> segments;
   private static List<LayerChunk> smallSegments;
-
-  /** The stream and the last segment of each cut that the origin has accepted. */
-  private final List<String> cuts = new CopyOnWriteArrayList<>();
 
   @BeforeAll
   static void encodeSegments() throws Exception {
@@ -181,15 +177,17 @@ class ReplayPageTest extends PageFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"429, Not saved to Replays", "503, Saving to Replays was not confirmed"})
-  void replaysLastSecondsEvenIfOriginRefusesCut(int status, String expectedPrefix) {
-    originRoutes.post(
-        "/api/v1/clips", context -> context.status(status).json(Map.of("error", context.body())));
+  @CsvSource({
+    "RATE_LIMITED, Not saved to Replays",
+    "UNCONFIRMED, Saving to Replays was not confirmed"
+  })
+  void replaysLastSecondsEvenIfOriginRefusesCut(CutResult.Status status, String expectedPrefix) {
+    client.cutResult = new CutResult(status, "<b>reason");
     client.playSegment(0, FULL, segments.get(0));
     page.click("#last-ten");
     assertThat(page.locator("#mode")).hasText("Replay");
-    assertThat(page.locator("#toast"))
-        .hasText(expectedPrefix + ": {\"stream\":\"main\",\"last_seconds\":10,\"last\":0}");
+    assertThat(page.locator("#toast")).hasText(expectedPrefix + ": <b>reason");
+    assertThatList(client.cuts).containsExactly("main 0");
     waitForVideo("video.controls && video.currentTime > 0.2");
     assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
   }
@@ -204,7 +202,7 @@ class ReplayPageTest extends PageFixture {
     client.playSegment(7, FULL, smallSegments.get(0));
     page.click("#last-ten");
     assertThat(page.locator("#toast")).hasText("Saved to Replays");
-    assertThatList(cuts).containsExactly(ScriptedClient.GOAL_STREAM + " 7");
+    assertThatList(client.cuts).containsExactly(ScriptedClient.GOAL_STREAM + " 7");
 
     // Another fan's cut has made the clip begin 6 s earlier.
     var cut =
@@ -270,7 +268,7 @@ class ReplayPageTest extends PageFixture {
     // The fan sees second 15 of 20, so the replay has the groups of pictures from 6 s to 16 s.
     assertEquals(List.of(320, 10), replayLastSeconds("video.currentTime = 15;"));
     assertThat(page.locator("#toast")).hasText("Saved to Replays");
-    assertThatList(cuts).containsExactly("main 7");
+    assertThatList(client.cuts).containsExactly("main 7");
     assertThatList(client.requestedClips).isEmpty();
   }
 
@@ -302,6 +300,7 @@ class ReplayPageTest extends PageFixture {
   void leavesConnectionsForVideoWhileThumbnailsAndCutsHang() {
     List<Route> unanswered = new ArrayList<>();
     page.route("**/api/origin/**", unanswered::add);
+    page.route("**/api/cuts", unanswered::add);
     page.setViewportSize(420, 2000);
     for (int sequence = 1; sequence <= 6; sequence++) {
       client.publishClip(sequence, "clip-" + sequence, "Goal", false);
@@ -326,7 +325,7 @@ class ReplayPageTest extends PageFixture {
 
   @Test
   void playsThePhonesOwnCopyWhileTheOriginHangs() {
-    page.route("**/api/origin/clips", unanswered -> {});
+    page.route("**/api/cuts", unanswered -> {});
     client.playSegment(0, FULL, segments.get(0));
     page.click("#last-ten");
     assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
@@ -409,13 +408,7 @@ class ReplayPageTest extends PageFixture {
   }
 
   private void acceptCuts() {
-    originRoutes.post(
-        "/api/v1/clips",
-        context -> {
-          Map<?, ?> request = context.bodyAsClass(Map.class);
-          cuts.add(request.get("stream") + " " + request.get("last"));
-          context.json(Map.of("name", "cut"));
-        });
+    client.cutResult = new CutResult(CutResult.Status.SAVED, "cut");
   }
 
   private void playClip(ClipEntry clip, List<LayerChunk> source) {

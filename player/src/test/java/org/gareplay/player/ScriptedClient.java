@@ -21,6 +21,7 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Moment;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.CutResult;
 
 /** A client whose outcomes the test chooses, and which records the commands that it receives. */
 final class ScriptedClient implements GaReplayClient {
@@ -43,6 +44,11 @@ final class ScriptedClient implements GaReplayClient {
 
   /** The live HLS playlist fills a pause only when a test advances this clock. */
   volatile long hlsTimeMs;
+
+  /** The stream and the last segment of each cut. */
+  final List<String> cuts = new CopyOnWriteArrayList<>();
+
+  volatile CutResult cutResult = CutResult.UNCONFIRMED;
 
   private volatile PhoneListener listener;
 
@@ -235,6 +241,12 @@ final class ScriptedClient implements GaReplayClient {
   public void requestClip(String clip) {
     requestedClips.add(clip);
     firstClipRequest.complete(clip);
+  }
+
+  @Override
+  public CompletableFuture<CutResult> requestCut(String stream, int last) {
+    cuts.add(stream + " " + last);
+    return CompletableFuture.completedFuture(cutResult);
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage.Stripe;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.tower.UplinkMessage.DeliveryReport;
 import org.gareplay.protocol.tower.UplinkMessage.HearingReport;
 import org.gareplay.protocol.tower.UplinkMessage.RecordVersions;
@@ -62,14 +63,12 @@ final class BlockRadio {
     return rank < directory.streams().size() ? directory.streams().get(rank).streamId() : 0;
   }
 
-  /** Returns the JSON of a fan's cut that ends with the newest segment of a stream. */
-  String formatCut(int rank) {
-    if (getStreamId(rank) == 0) {
-      return "{}";
-    }
-    Integer last = latestNumbersByStreamId.get(getStreamId(rank));
-    String name = directory.streams().get(rank).name();
-    return "{\"stream\":\"" + name + "\",\"last_seconds\":10,\"last\":" + last + "}";
+  /** Returns a fan's cut that ends with the newest segment of a stream. */
+  FanCut createCut(int rank) {
+    int streamId = getStreamId(rank);
+    return new FanCut(
+        streamId == 0 ? "unknown" : directory.streams().get(rank).name(),
+        latestNumbersByStreamId.getOrDefault(streamId, FanCut.LATEST));
   }
 
   RecordVersions getVersions(int streamId, int keyEpoch) {

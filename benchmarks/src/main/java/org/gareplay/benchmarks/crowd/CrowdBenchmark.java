@@ -217,7 +217,7 @@ public final class CrowdBenchmark {
       worker.getOutputStream().write(0);
       worker.getOutputStream().flush();
     }
-    long endUs = startUs + CrowdWorker.RUSH_US + 1_000_000L * CutRequest.TIMEOUT_S;
+    long endUs = startUs + CrowdWorker.RUSH_US + 1_000_000L * HttpCut.TIMEOUT_S;
     waitUntil(() -> answeredCutCount.get() == phoneCount || ServerClock.getNowUs() > endUs);
     Period period = new Period("rush", startUs, ServerClock.getNowUs());
     printCpuUse("rush: cores", cpuTimesS, (period.endUs() - startUs) / 1e6);

@@ -26,7 +26,6 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
-import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.EventLoops;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.ServerClock;
@@ -56,7 +55,7 @@ public final class CrowdWorker {
   final VenueMap venueMap;
   private final KeyDirectory keys = new KeyDirectory(Path.of("keys"));
   private final List<InetSocketAddress> edgeAddresses;
-  private final InetSocketAddress fanAddress;
+  private final List<InetSocketAddress> fanAddresses;
   private final List<Runnable> cutSchedulers = new ArrayList<>();
   private final SslContext tlsContext;
   private final SupplyVerifier verifier;
@@ -75,8 +74,11 @@ public final class CrowdWorker {
         venue.edges().stream()
             .map(edge -> new InetSocketAddress(edge.host(), edge.port()))
             .toList();
-    Address origin = venue.origins().get(0).getFanAddress();
-    fanAddress = new InetSocketAddress(origin.host(), origin.port());
+    fanAddresses =
+        venue.origins().stream()
+            .map(VenueFile.Node::getFanAddress)
+            .map(origin -> new InetSocketAddress(origin.host(), origin.port()))
+            .toList();
     // Validating a certificate costs the servers nothing, but would delay a thread's other phones.
     tlsContext =
         SslContextBuilder.forClient()
@@ -113,10 +115,13 @@ public final class CrowdWorker {
       LightPhone phone = new LightPhone(this, radio, ticket, rank);
       radio.loop.schedule(
           () -> runOrAbort(phone::start), random.nextLong(ARRIVAL_US), TimeUnit.MICROSECONDS);
+      InetSocketAddress fanAddress = fanAddresses.get(ticket.phoneId() % fanAddresses.size());
       Runnable cut =
-          () ->
-              new CutRequest(this, tlsContext, fanAddress, ticket, radio.formatCut(rank))
-                  .sendRequest(radio.loop);
+          HttpCut.ENABLED
+              ? () ->
+                  new HttpCut(this, tlsContext, fanAddress, ticket, radio.createCut(rank))
+                      .sendRequest(radio.loop)
+              : phone::requestCut;
       long cutDelayUs = random.nextLong(RUSH_US);
       cutSchedulers.add(
           () -> radio.loop.schedule(() -> runOrAbort(cut), cutDelayUs, TimeUnit.MICROSECONDS));

@@ -12,6 +12,7 @@ import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.cut.CutRequester;
 import org.gareplay.protocol.phone.link.DutyBudget;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.Locality;
@@ -46,6 +47,7 @@ final class LightPhone implements PhoneHost {
   private final double deliveryRatio;
   private final LocalTimer timer = new LocalTimer();
   private final EdgeSelector selector;
+  private final CutRequester cuts;
   private final Map<Integer, EdgeLink> linksByEdgeId = new HashMap<>();
 
   /** Null for a member. */
@@ -79,6 +81,19 @@ final class LightPhone implements PhoneHost {
             new Locality(worker.venueMap, radio.block),
             new DutyBudget(this, new MemoryContentStore()),
             () -> statusDueUs = 0);
+    cuts = new CutRequester(timer, selector);
+  }
+
+  /** Presses "Last 10 seconds". */
+  void requestCut() {
+    timer.setNowUs(ServerClock.getNowUs());
+    worker.recordEvent(Kind.CUT_REQUESTED, ticket.phoneId(), 0, 0);
+    cuts.submitCut(
+        radio.createCut(streamRank),
+        result ->
+            worker.recordEvent(
+                Kind.CUT_ANSWERED, ticket.phoneId(), result.status().getHttpStatus(), 0));
+    updateState();
   }
 
   void start() {
@@ -116,6 +131,7 @@ final class LightPhone implements PhoneHost {
         selector.sendMessage(radio.createDeliveryReport(epoch, deliveryRatio));
       }
     }
+    cuts.onTimer();
     if (duty != null) {
       duty.onTimer();
     }
@@ -195,6 +211,8 @@ final class LightPhone implements PhoneHost {
     } else if (message instanceof DownlinkMessage.StatusRequest request) {
       requestedAtEdgeUs = request.edgeTimeUs();
       statusDueUs = 0;
+    } else if (message instanceof DownlinkMessage.CutReply reply) {
+      cuts.onReply(reply);
     } else if (message instanceof DownlinkMessage.Redirect redirect) {
       selector.onRedirect(redirect);
     } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {

@@ -12,6 +12,8 @@ import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class RunningClient implements GaReplayClient {
   private final ListenerQueue listeners;
   private final Runnable closeAction;
   private final Set<CompletableFuture<PhoneStatus>> statusRequests = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<CutResult>> cutRequests = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile PhoneDriver.Command subscription = (node, nowUs) -> {};
   private volatile PhoneDriver.Command dutyLimits = (node, nowUs) -> {};
@@ -104,6 +107,25 @@ public final class RunningClient implements GaReplayClient {
   }
 
   @Override
+  public CompletableFuture<CutResult> requestCut(String stream, int last) {
+    FanCut cut = new FanCut(stream, last);
+    CompletableFuture<CutResult> future = new CompletableFuture<>();
+    cutRequests.add(future);
+    if (closed.get()) {
+      cancelRequests();
+    } else {
+      driver.accept(
+          (node, nowUs) -> node.requestCut(nowUs, cut, result -> completeCut(future, result)));
+    }
+    return future;
+  }
+
+  private void completeCut(CompletableFuture<CutResult> future, CutResult result) {
+    cutRequests.remove(future);
+    future.complete(result);
+  }
+
+  @Override
   public void setDutyLimits(DutyLimits limits) {
     dutyLimits = (node, nowUs) -> node.setDutyLimits(nowUs, limits);
     driver.accept(dutyLimits);
@@ -115,6 +137,8 @@ public final class RunningClient implements GaReplayClient {
         (node, nowUs) -> {
           dutyLimits.applyTo(node, nowUs);
           subscription.applyTo(node, nowUs);
+          // The earlier node will not answer its cuts.
+          cutRequests.forEach(future -> completeCut(future, CutResult.UNCONFIRMED));
         });
   }
 
@@ -130,7 +154,7 @@ public final class RunningClient implements GaReplayClient {
     CompletableFuture<PhoneStatus> status = new CompletableFuture<>();
     statusRequests.add(status);
     if (closed.get()) {
-      cancelStatusRequests();
+      cancelRequests();
       return status;
     }
     driver.accept(
@@ -145,15 +169,20 @@ public final class RunningClient implements GaReplayClient {
   public void close() {
     if (closed.compareAndSet(false, true)) {
       listeners.removeAllListeners();
-      cancelStatusRequests();
+      cancelRequests();
       closeAction.run();
     }
   }
 
-  private void cancelStatusRequests() {
-    for (CompletableFuture<PhoneStatus> status : new ArrayList<>(statusRequests)) {
-      status.cancel(false);
-      statusRequests.remove(status);
+  private void cancelRequests() {
+    cancelFutures(statusRequests);
+    cancelFutures(cutRequests);
+  }
+
+  private static <T> void cancelFutures(Set<CompletableFuture<T>> futures) {
+    for (CompletableFuture<T> future : new ArrayList<>(futures)) {
+      future.cancel(false);
+      futures.remove(future);
     }
   }
 }

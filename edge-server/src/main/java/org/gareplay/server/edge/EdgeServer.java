@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,7 @@ import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.edge.audience.AudienceService;
@@ -320,6 +322,11 @@ public final class EdgeServer implements AutoCloseable {
     public long getInputLagUs() {
       PhoneServer server = phones;
       return server == null ? 0 : server.getInputLagUs();
+    }
+
+    @Override
+    public void requestCuts(long batchId, List<FanCut> cuts) {
+      feed.requestCuts(batchId, cuts);
     }
 
     @Override

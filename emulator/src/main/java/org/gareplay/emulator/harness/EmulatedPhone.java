@@ -15,6 +15,8 @@ import org.gareplay.protocol.phone.PlayedSegment;
 import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.radio.EncodedFrame;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,6 +149,11 @@ public final class EmulatedPhone implements PhoneNode {
   @Override
   public void cancelClip(long nowUs, String clip) {
     node.cancelClip(readClock(nowUs), clip);
+  }
+
+  @Override
+  public void requestCut(long nowUs, FanCut cut, Consumer<CutResult> callback) {
+    node.requestCut(readClock(nowUs), cut, callback);
   }
 
   @Override

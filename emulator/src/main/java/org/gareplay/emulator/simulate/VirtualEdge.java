@@ -1,11 +1,13 @@
 package org.gareplay.emulator.simulate;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.server.feed.OriginFeed;
 
@@ -67,6 +69,11 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
   public void sendToPhone(int connectionId, byte[] message) {
     boolean isVideo = context.plugin().isTowerVideo(message);
     addEffect(timeUs -> tower.sendDownlink(timeUs, edgeId, connectionId, message, isVideo));
+  }
+
+  @Override
+  public void requestCuts(long batchId, List<FanCut> cuts) {
+    Objects.requireNonNull(getProcess()).requestCuts(batchId, cuts);
   }
 
   @Override

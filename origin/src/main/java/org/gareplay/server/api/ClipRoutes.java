@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.gareplay.protocol.edge.session.CutService;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
@@ -84,7 +85,9 @@ public final class ClipRoutes {
       @Nullable Long outMs) {}
 
   private final OriginReplica replica;
-  private final RateLimiter cutLimiter = new RateLimiter("cuts", 5, Duration.ofSeconds(5));
+  private final RateLimiter cutLimiter =
+      new RateLimiter(
+          "cuts", CutService.BURST_COUNT, Duration.ofSeconds(CutService.REFILL_INTERVAL_S));
 
   public ClipRoutes(OriginReplica replica) {
     this.replica = replica;

@@ -31,6 +31,7 @@ import org.gareplay.server.origin.replica.ReadBarrier;
 import org.gareplay.server.origin.replica.Replica;
 import org.gareplay.server.origin.service.CarriedAccessService;
 import org.gareplay.server.origin.service.CommandService;
+import org.gareplay.server.origin.service.FanCutService;
 import org.gareplay.server.origin.service.FeedService;
 import org.gareplay.server.origin.service.IngestService;
 import org.gareplay.server.origin.service.PublicationService;
@@ -75,6 +76,7 @@ public final class Origin {
   private final ReadBarrier barrier;
   private final CommandService commands;
   private final CarriedAccessService carriedAccess;
+  private final FanCutService fanCuts;
   private final IngestService ingest;
   private final ReplicatedLog.Listener logListener = new LogListener();
   private long malformedMessageCount;
@@ -115,6 +117,7 @@ public final class Origin {
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, time, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
+    fanCuts = new FanCutService(commands, clients);
     carriedAccess = new CarriedAccessService(replica, commands);
     ingest =
         new IngestService(
@@ -183,6 +186,8 @@ public final class Origin {
       feed.onSubscription(client, subscription, barrier.isLagging());
     } else if (message instanceof OriginMessage.Fetch fetch && clients.isLocal(client)) {
       feed.onFetch(client.connectionId(), fetch.segment());
+    } else if (message instanceof OriginMessage.CutBatch batch) {
+      fanCuts.onBatch(client, batch);
     } else if (message instanceof OriginMessage.SectorPeak peak) {
       peaks.storePeak(peak);
       clients.forwardToLeader(PeerMessageKind.FROM_EDGE, client, bytes);
@@ -234,7 +239,15 @@ public final class Origin {
   /** Executes an operator's command, if {@code actor} is not null, and records it as theirs. */
   public void submitCommand(
       long nowUs, Command command, @Nullable Actor actor, Consumer<CommandResult> callback) {
-    handleEvent(nowUs, () -> commands.submitCommand(command, actor, callback));
+    handleEvent(
+        nowUs,
+        () -> {
+          if (command instanceof Command.CutForFan cut && actor == null) {
+            fanCuts.submitCut(cut, callback);
+          } else {
+            commands.submitCommand(command, actor, callback);
+          }
+        });
   }
 
   public void uploadClip(long nowUs, Upload upload, Consumer<CommandResult> callback) {

@@ -24,6 +24,8 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 
 /** An edge that verifies and keeps what its feed delivers. */
 final class RecordingEdge implements EdgeNode {
@@ -34,6 +36,7 @@ final class RecordingEdge implements EdgeNode {
   final Map<Integer, ClipEntry> clipEntries = new TreeMap<>();
   final List<byte[]> edgeMessages = new ArrayList<>();
   final NavigableMap<Long, Timeline> timelinesByArrivalUs = new TreeMap<>();
+  final List<CutResult> cutResults = new ArrayList<>();
   Directory directory;
   int lastKeyIndex;
   int rejectedRecordCount;
@@ -50,6 +53,11 @@ final class RecordingEdge implements EdgeNode {
         .filter(entry -> entry.name().equals(name))
         .reduce((older, newer) -> newer)
         .orElseThrow();
+  }
+
+  @Override
+  public void onCutResult(long batchId, FanCut cut, CutResult result) {
+    cutResults.add(result);
   }
 
   @Override

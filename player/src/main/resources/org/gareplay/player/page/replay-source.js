@@ -1,7 +1,6 @@
 import { callApi, enqueueCut, showToast, waitMs } from './common.js';
 import { translate } from './translate.js';
 
-const LAST_SECONDS = 10;
 /** The origin's entry for a cut reaches the phone by radio, normally within a second. */
 const ENTRY_TIMEOUT_MS = 5000;
 /** After this long without the origin's answer, the phone's own copy plays. */
@@ -93,7 +92,7 @@ export class ReplaySource {
   /** Returns the directory of the origin's clip, or null if there is none. */
   async #saveCut(stream, last) {
     try {
-      const { name } = await enqueueCut(() => callApi('POST', 'origin/clips', { stream, last_seconds: LAST_SECONDS, last }));
+      const { name } = await enqueueCut(() => callApi('POST', 'cuts', { stream, last }));
       this.#paths.push(getClipPath(name));
       showToast(translate('Saved to Replays'));
       return getClipPath(name);

@@ -1,7 +1,9 @@
 package org.gareplay.protocol.edge;
 
+import java.util.List;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FanCut;
 
 /** The facilities that an {@link EdgeNode} uses. No method blocks or calls back. */
 public interface EdgeHost {
@@ -24,6 +26,9 @@ public interface EdgeHost {
    * be lost silently.
    */
   default void sendToEdges(int edgeId, byte[] message) {}
+
+  /** Asks the origin for fans' cuts. Each answer, if it comes, repeats {@code batchId}. */
+  default void requestCuts(long batchId, List<FanCut> cuts) {}
 
   /** Returns how long a phone's message may have waited on this machine without being handled. */
   default long getInputLagUs() {

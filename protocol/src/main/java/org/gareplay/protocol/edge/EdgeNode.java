@@ -3,6 +3,8 @@ package org.gareplay.protocol.edge;
 import java.util.List;
 import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 
 /**
  * An edge as a state machine without I/O. The driver serialises all calls, passes match time in
@@ -34,6 +36,9 @@ public interface EdgeNode {
 
   /** Handles a message of {@link EdgeHost#sendToEdges}. */
   default void onEdgeMessage(long nowUs, byte[] message) {}
+
+  /** Answers one cut of {@link EdgeHost#requestCuts}. */
+  default void onCutResult(long batchId, FanCut cut, CutResult result) {}
 
   void onTimer(long nowUs);
 

@@ -1,6 +1,9 @@
 package org.gareplay.protocol.phone;
 
+import java.util.function.Consumer;
 import org.gareplay.protocol.radio.EncodedFrame;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,11 @@ public interface PhoneNode {
 
   /** Ends the request for a clip, if there is one. A later request starts at index 0 again. */
   default void cancelClip(long nowUs, String clip) {}
+
+  /** Asks the origin to publish {@code cut}. {@code callback} must not call this node. */
+  default void requestCut(long nowUs, FanCut cut, Consumer<CutResult> callback) {
+    callback.accept(CutResult.UNCONFIRMED);
+  }
 
   void setDutyLimits(long nowUs, DutyLimits limits);
 

@@ -39,6 +39,7 @@ public sealed interface DownlinkMessage {
           new Checksums(reader.readInt64(), reader.readInt64(), reader.readBlob());
       case TimeProofDelivery.TYPE_CODE ->
           new TimeProofDelivery(FrameBody.TimeProof.readFrom(reader));
+      case CutReply.TYPE_CODE -> new CutReply(reader.readInt64(), CutResult.readFrom(reader));
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
   }
@@ -333,6 +334,18 @@ public sealed interface DownlinkMessage {
     @Override
     public byte[] toBytes() {
       return new byte[] {TYPE_CODE, (byte) choice};
+    }
+  }
+
+  /** Answers the cut request with the same {@code requestId}. */
+  record CutReply(long requestId, CutResult result) implements DownlinkMessage {
+    static final int TYPE_CODE = 70;
+
+    @Override
+    public byte[] toBytes() {
+      return result
+          .writeTo(new WireWriter().writeInt8(TYPE_CODE).writeInt64(requestId))
+          .toByteArray();
     }
   }
 }

@@ -61,6 +61,7 @@ public sealed interface UplinkMessage {
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
       case TimeProofRequest.TYPE_CODE ->
           new TimeProofRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
+      case CutRequest.TYPE_CODE -> new CutRequest(reader.readInt64(), FanCut.readFrom(reader));
       default -> throw new UnknownTypeException("uplink message", typeCode);
     };
   }
@@ -637,6 +638,17 @@ public sealed interface UplinkMessage {
     @Override
     public byte[] toBytes() {
       return new WireWriter().writeInt8(TYPE_CODE).writeInt8(choice).toByteArray();
+    }
+  }
+
+  /** Asks the origin to publish a replay. A repetition has the same {@code requestId}. */
+  record CutRequest(long requestId, FanCut cut) implements UplinkMessage {
+    static final int TYPE_CODE = 70;
+
+    @Override
+    public byte[] toBytes() {
+      return FanCut.writeCut(new WireWriter().writeInt8(TYPE_CODE).writeInt64(requestId), cut)
+          .toByteArray();
     }
   }
 }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -12,6 +14,7 @@ import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.FanCut;
 
 /** Hosts a real {@link Edge}. A phone's connection identifier is its phone identifier. */
 public final class TestEdge implements EdgeHost {
@@ -21,6 +24,9 @@ public final class TestEdge implements EdgeHost {
   public EdgeNode node;
   public final List<Removal> removals = new ArrayList<>();
   public final List<SegmentId> originFetches = new ArrayList<>();
+
+  /** The cuts that the edge has sent to the origin, by batch. */
+  public final NavigableMap<Long, List<FanCut>> cutBatches = new TreeMap<>();
 
   /** While false, the edge gets no timers and no messages from phones. */
   public boolean running = true;
@@ -156,6 +162,11 @@ public final class TestEdge implements EdgeHost {
             });
       }
     }
+  }
+
+  @Override
+  public void requestCuts(long batchId, List<FanCut> cuts) {
+    cutBatches.put(batchId, cuts);
   }
 
   @Override

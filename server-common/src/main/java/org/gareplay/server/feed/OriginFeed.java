@@ -17,6 +17,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
@@ -115,6 +116,14 @@ public final class OriginFeed {
     }
   }
 
+  /** Implements {@code EdgeHost.requestCuts}. */
+  public void requestCuts(long batchId, List<FanCut> cuts) {
+    int replicaId = link.getReplicaId(eventUs);
+    if (replicaId >= 0) {
+      transport.sendToOrigin(replicaId, new OriginMessage.CutBatch(batchId, cuts).toBytes());
+    }
+  }
+
   public void sendToAllReplicas(OriginMessage message) {
     for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
       transport.sendToOrigin(replicaId, message.toBytes());
@@ -167,6 +176,8 @@ public final class OriginFeed {
       edge.onStoredSegment(clock.toMatchUs(nowUs), segment.manifest(), segment.contents());
     } else if (message instanceof OriginMessage.Records records) {
       onRecords(nowUs, replicaId, records);
+    } else if (message instanceof OriginMessage.CutAnswer answer) {
+      edge.onCutResult(answer.batchId(), answer.cut(), answer.result());
     } else if (message instanceof OriginMessage.ClipPage page) {
       onClipPage(nowUs, replicaId, page);
     } else if (message instanceof OriginMessage.SectorPeak peak && peak.matchId() == matchId) {

@@ -5,6 +5,7 @@ import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.edge.session.CutService;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;
@@ -12,6 +13,8 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.StreamFormats;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
@@ -114,6 +117,9 @@ public sealed interface OriginMessage {
       case 21 -> new StaleReply(in.readInt64(), readTime(in));
       case 30 -> new PeakRequest(readSector(in));
       case 31 -> SectorPeak.readFrom(in);
+      case 70 ->
+          new CutBatch(in.readInt64(), in.readList(CutService.MAX_BATCH_SIZE, FanCut::readFrom));
+      case 71 -> new CutAnswer(in.readInt64(), FanCut.readFrom(in), CutResult.readFrom(in));
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -576,6 +582,21 @@ public sealed interface OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(21).writeInt64(echoedUs).writeInt64(matchUs);
+    }
+  }
+
+  /** An edge's request for fans' cuts. Each gets a {@link CutAnswer}. */
+  record CutBatch(long batchId, List<FanCut> cuts) implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(70).writeInt64(batchId).writeList(cuts, FanCut::writeCut);
+    }
+  }
+
+  record CutAnswer(long batchId, FanCut cut, CutResult result) implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      result.writeTo(FanCut.writeCut(writer.writeInt8(71).writeInt64(batchId), cut));
     }
   }
 }

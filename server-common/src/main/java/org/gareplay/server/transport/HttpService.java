@@ -14,6 +14,7 @@ import io.javalin.util.JavalinLogger;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -101,10 +102,7 @@ public final class HttpService implements AutoCloseable {
       throws IOException {
     this.address = address;
     this.publicPort = publicPort;
-    SslContextFactory.Server tls = address.usesTls() ? new SslContextFactory.Server() : null;
-    if (tls != null) {
-      tls.setSslContext(keys.createServerTlsContext(address.host()));
-    }
+    SslContextFactory.Server tls = address.usesTls() ? new NativeTlsFactory(keys, address) : null;
     app =
         Javalin.create(
             config -> {
@@ -176,6 +174,7 @@ public final class HttpService implements AutoCloseable {
             /* acceptors= */ -1,
             /* selectors= */ -1,
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(configuration)));
+    connector.setAcceptQueueSize(NetUtil.SOMAXCONN);
     connector.setHost(address.getBindHost());
     connector.setPort(address.port());
     return connector;

@@ -1,6 +1,7 @@
 package org.gareplay.emulator.realtime.node;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.gareplay.emulator.harness.ProtocolPlugins;
 import org.gareplay.emulator.plugin.ProtocolPlugin;
@@ -10,6 +11,7 @@ import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.server.edge.EdgeServer;
 
 /** Runs the server of {@code gareplay edge} with the scenario's protocol. */
@@ -65,6 +67,11 @@ final class EdgeService implements NodeService {
     @Override
     public void sendStripe(int connectionId, DownlinkMessage.Stripe stripe) {
       host.sendStripe(connectionId, stripe);
+    }
+
+    @Override
+    public void requestCuts(long batchId, List<FanCut> cuts) {
+      host.requestCuts(batchId, cuts);
     }
 
     @Override

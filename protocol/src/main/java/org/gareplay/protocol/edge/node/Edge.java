@@ -25,6 +25,7 @@ import org.gareplay.protocol.edge.schedule.ClipPopularity;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.schedule.TowerMeter;
 import org.gareplay.protocol.edge.session.AudienceCounter;
+import org.gareplay.protocol.edge.session.CutService;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
@@ -39,7 +40,9 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
@@ -76,6 +79,7 @@ public final class Edge implements EdgeNode {
   private final ContentCatalogue catalogue;
   private final DirectDownloads directDownloads;
   private final ChecksumService checksums;
+  private final CutService cuts;
   private final RecordService records;
   private final Sector sector;
   private final SectorScheduler scheduler;
@@ -98,6 +102,7 @@ public final class Edge implements EdgeNode {
     keys = new KeyService(ticketSecret, catalogue::getSigningKeys);
     counters = new Counters();
     downlink = new Downlink(host, counters);
+    cuts = new CutService(host, downlink);
     downloaders = new DownloaderBudget();
     declaredCapacity = config.capacity();
     Supplier<EdgeConfig.Capacity> capacity =
@@ -305,6 +310,8 @@ public final class Edge implements EdgeNode {
       downlink.sendMessage(
           session.connectionId,
           new DownlinkMessage.TimeProofDelivery(keys.createProof(nowUs, request, isStale(nowUs))));
+    } else if (message instanceof UplinkMessage.CutRequest request) {
+      cuts.onRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.ChecksumRequest request) {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request
@@ -388,6 +395,11 @@ public final class Edge implements EdgeNode {
   }
 
   @Override
+  public void onCutResult(long batchId, FanCut cut, CutResult result) {
+    cuts.onResult(batchId, cut, result);
+  }
+
+  @Override
   public void onEdgeMessage(long nowUs, byte[] message) {
     if (BlockOwners.isReport(message)) {
       sector.onOwnerReport(nowUs, message);
@@ -427,6 +439,7 @@ public final class Edge implements EdgeNode {
         sector.listMeasuringHeads(),
         sector.getServedShare());
     repeatRecords(nowUs);
+    cuts.sendDueBatch(nowUs);
     scheduler.stripeVideo(nowUs);
     directDownloads.setMinWindowBytes(scheduler.getWindowBytes());
     directDownloads.serveRequests(nowUs, tower.isCongested());

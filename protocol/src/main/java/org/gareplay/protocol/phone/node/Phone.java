@@ -1,6 +1,7 @@
 package org.gareplay.protocol.phone.node;
 
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
@@ -24,6 +25,7 @@ import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.acquire.TimeRelay;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.cut.CutRequester;
 import org.gareplay.protocol.phone.link.ContentionBudget;
 import org.gareplay.protocol.phone.link.DuplicateFilter;
 import org.gareplay.protocol.phone.link.DutyBudget;
@@ -48,7 +50,9 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +93,7 @@ public final class Phone implements PhoneNode {
   private final FeedbackSender feedback;
   private final StatusReporter reporter;
   private final TimeRelay timeRelay;
+  private final CutRequester cuts;
   private final DeliveryMeter deliveryMeter;
   private final DuplicateFilter answeredRequests = new DuplicateFilter();
   private boolean ticketRejected;
@@ -109,6 +114,7 @@ public final class Phone implements PhoneNode {
     duty = new DutyBudget(host, store);
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
+    cuts = new CutRequester(timer, edge);
     heads = new HeadActivity(timer);
     budget = new ContentionBudget(timer);
     ladder =
@@ -425,6 +431,8 @@ public final class Phone implements PhoneNode {
           direct.onSymbols(generation);
         }
       }
+    } else if (message instanceof DownlinkMessage.CutReply reply) {
+      cuts.onReply(reply);
     } else if (message instanceof DownlinkMessage.Checksums checksums) {
       receiver.onChecksums(checksums);
     } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
@@ -478,6 +486,7 @@ public final class Phone implements PhoneNode {
       listener.onKeyExpired();
     }
     reporter.onTimer();
+    cuts.onTimer();
     if (edge.isConnected()) {
       records.lookUpUnconfirmedClips();
     }
@@ -535,6 +544,12 @@ public final class Phone implements PhoneNode {
   public void cancelClip(long nowUs, String clip) {
     beginCommand(nowUs);
     replays.cancelClip(clip);
+  }
+
+  @Override
+  public void requestCut(long nowUs, FanCut cut, Consumer<CutResult> callback) {
+    beginCommand(nowUs);
+    cuts.submitCut(cut, callback);
   }
 
   @Override

@@ -14,14 +14,17 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.venue.Ticket;
 
 /**
- * One press of "Last 10 seconds", as the player sends it: on a new TLS connection to the first
- * replica, without a retry. A failure leaves the request without an answer in the history.
+ * One press of "Last 10 seconds", as an app without an edge session sends it: on a new TLS
+ * connection to a replica, without a retry. A failure leaves the request without an answer in the
+ * history.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // See above.
-final class CutRequest extends SimpleChannelInboundHandler<ByteBuf> {
+final class HttpCut extends SimpleChannelInboundHandler<ByteBuf> {
+  static final boolean ENABLED = "http".equals(System.getenv("CUT_ROUTE"));
   static final int TIMEOUT_S = 20;
 
   private final CrowdWorker worker;
@@ -31,17 +34,18 @@ final class CutRequest extends SimpleChannelInboundHandler<ByteBuf> {
   private final String body;
   private boolean answered;
 
-  CutRequest(
+  HttpCut(
       CrowdWorker worker,
       SslContext tlsContext,
       InetSocketAddress address,
       Ticket ticket,
-      String body) {
+      FanCut cut) {
     this.worker = worker;
     this.tlsContext = tlsContext;
     this.address = address;
     this.ticket = ticket;
-    this.body = body;
+    body =
+        "{\"stream\":\"%s\",\"last_seconds\":10,\"last\":%d}".formatted(cut.stream(), cut.last());
   }
 
   void sendRequest(EventLoop loop) {

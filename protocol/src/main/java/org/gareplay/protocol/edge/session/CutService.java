@@ -1,0 +1,110 @@
+package org.gareplay.protocol.edge.session;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FanCut;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/**
+ * Passes the phones' cuts to the origin in batches, with equal ones merged. A phone gets the result
+ * of a batch that left after its request, so it never sees an outdated one. Phones repeat what is
+ * lost.
+ */
+public final class CutService {
+  /** The cuts of a ticket: this many at once, then one per {@link #REFILL_INTERVAL_S}. */
+  public static final int BURST_COUNT = 5;
+
+  public static final int REFILL_INTERVAL_S = 5;
+
+  /** With 16 streams, 16 different end points for each. Further cuts wait for the next batch. */
+  public static final int MAX_BATCH_SIZE = 256;
+
+  /** A tenth of the 500 ms in which a rush is answered, for 20 messages a second to the origin. */
+  private static final long BATCH_INTERVAL_US = 50_000;
+
+  /** The origin's own timeout for a command. */
+  private static final long BATCH_TIMEOUT_US = 10_000_000;
+
+  private static final CutResult RATE_LIMITED =
+      new CutResult(
+          CutResult.Status.RATE_LIMITED,
+          "a ticket allows " + BURST_COUNT + " cuts, then one every " + REFILL_INTERVAL_S + " s");
+
+  private record Waiter(int connectionId, long requestId) {}
+
+  private final EdgeHost host;
+  private final Downlink downlink;
+
+  /** The waiters of each cut by phone id, so that repetitions take no memory. */
+  private final Map<FanCut, Map<Integer, Waiter>> unsentCuts = new LinkedHashMap<>();
+
+  private final NavigableMap<Long, Map<FanCut, Map<Integer, Waiter>>> batchesBySendTimeUs =
+      new TreeMap<>();
+  private final Map<Integer, TokenBucket> allowancesByPhoneId = new HashMap<>();
+
+  /** A repetition of a phone's latest admitted request takes no token. */
+  private final Map<Integer, UplinkMessage.CutRequest> admittedByPhoneId = new HashMap<>();
+
+  private long sentAtUs = Times.NEVER_US;
+
+  public CutService(EdgeHost host, Downlink downlink) {
+    this.host = host;
+    this.downlink = downlink;
+  }
+
+  public void onRequest(long nowUs, Session session, UplinkMessage.CutRequest request) {
+    if (!request.equals(admittedByPhoneId.get(session.phoneId))
+        && !allowancesByPhoneId
+            .computeIfAbsent(session.phoneId, phoneId -> new TokenBucket())
+            .tryTake(nowUs, 1, 1.0 / REFILL_INTERVAL_S, BURST_COUNT)) {
+      downlink.sendMessage(
+          session.connectionId, new DownlinkMessage.CutReply(request.requestId(), RATE_LIMITED));
+      return;
+    }
+    admittedByPhoneId.put(session.phoneId, request);
+    unsentCuts
+        .computeIfAbsent(request.cut(), cut -> new LinkedHashMap<>())
+        .put(session.phoneId, new Waiter(session.connectionId, request.requestId()));
+    sendDueBatch(nowUs);
+  }
+
+  /** The edge's tick must call this too. */
+  public void sendDueBatch(long nowUs) {
+    if (unsentCuts.isEmpty() || nowUs - sentAtUs < BATCH_INTERVAL_US) {
+      return;
+    }
+    sentAtUs = nowUs;
+    batchesBySendTimeUs.headMap(nowUs - BATCH_TIMEOUT_US).clear();
+    Map<FanCut, Map<Integer, Waiter>> batch = new LinkedHashMap<>();
+    for (Iterator<Map.Entry<FanCut, Map<Integer, Waiter>>> oldest =
+            unsentCuts.entrySet().iterator();
+        oldest.hasNext() && batch.size() < MAX_BATCH_SIZE; ) {
+      Map.Entry<FanCut, Map<Integer, Waiter>> entry = oldest.next();
+      batch.put(entry.getKey(), entry.getValue());
+      oldest.remove();
+    }
+    batchesBySendTimeUs.put(nowUs, batch);
+    host.requestCuts(nowUs, new ArrayList<>(batch.keySet()));
+  }
+
+  public void onResult(long batchId, FanCut cut, CutResult result) {
+    Map<FanCut, Map<Integer, Waiter>> batch = batchesBySendTimeUs.get(batchId);
+    Map<Integer, Waiter> waiters = batch == null ? null : batch.remove(cut);
+    // A phone repeats an unconfirmed cut, which the next leader may save.
+    if (waiters != null && result.status() != CutResult.Status.UNCONFIRMED) {
+      for (Waiter waiter : waiters.values()) {
+        downlink.sendMessage(
+            waiter.connectionId, new DownlinkMessage.CutReply(waiter.requestId, result));
+      }
+    }
+  }
+}

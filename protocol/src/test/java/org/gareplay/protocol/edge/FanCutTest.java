@@ -1,0 +1,116 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.CutResult;
+import org.gareplay.protocol.tower.CutResult.Status;
+import org.gareplay.protocol.tower.FanCut;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FanCutTest {
+  private static final FanCut CUT = new FanCut("live", 3);
+  private static final CutResult SAVED = new CutResult(Status.SAVED, "live-0-3");
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge edge = network.edges.get(0);
+  private final List<CutResult> results = new ArrayList<>();
+  private TestPhone member;
+
+  @BeforeEach
+  void enrolPhones() {
+    network.enrolViewers(30);
+    member = network.addMember();
+    network.runFor(15 * SECOND_US);
+  }
+
+  @Test
+  void shouldMergeEqualCutsAndAnswerEachPhone() {
+    network.phones.forEach(phone -> requestCut(phone, CUT));
+    network.runFor(SECOND_US / 5);
+    assertThat(edge.cutBatches.values()).hasSize(2).containsOnly(List.of(CUT));
+    answerCuts(edge, SAVED);
+
+    assertThat(results).hasSize(31).containsOnly(SAVED);
+  }
+
+  @Test
+  void shouldNotGiveALaterRequestTheResultOfAnEarlierBatch() {
+    requestCut(member, CUT);
+    network.runFor(SECOND_US / 10);
+    requestCut(network.phones.get(0), CUT);
+    network.runFor(SECOND_US / 10);
+    edge.node.onCutResult(edge.cutBatches.pollFirstEntry().getKey(), CUT, SAVED);
+    CutResult refusal = new CutResult(Status.WITHDRAWN, "withdrawn");
+    answerCuts(edge, refusal);
+
+    assertThat(results).containsExactly(SAVED, refusal);
+  }
+
+  @Test
+  void shouldRepeatACutThroughAnOutageOfTheOriginWithoutUsingUpItsLimit() {
+    requestCut(member, CUT);
+    for (int stepCount = 0; stepCount < 85; stepCount++) {
+      answerCuts(edge, CutResult.UNCONFIRMED);
+    }
+    assertThat(results).isEmpty();
+    network.runUntil(() -> !edge.cutBatches.isEmpty(), 2 * SECOND_US);
+    answerCuts(edge, SAVED);
+
+    assertThat(results).containsExactly(SAVED);
+  }
+
+  @Test
+  void shouldSaveAMembersCutThroughTheBackupEdge() {
+    edge.running = false;
+    requestCut(member, CUT);
+    TestEdge backup = network.edges.get(1);
+    network.runUntil(() -> !backup.cutBatches.isEmpty(), 3 * SECOND_US);
+    answerCuts(backup, SAVED);
+
+    assertThat(results).containsExactly(SAVED);
+  }
+
+  @Test
+  void shouldReportEachCutAsUnconfirmedAtTheTimeoutWithoutATowerLink() {
+    member.towerConnected = false;
+    requestCut(member, CUT);
+    requestCut(member, CUT);
+    network.runFor(10 * SECOND_US - 1000);
+    assertThat(results).isEmpty();
+    network.runFor(2000);
+
+    assertThat(results).isEqualTo(Collections.nCopies(2, CutResult.UNCONFIRMED));
+  }
+
+  @Test
+  void shouldLimitTheCutsOfATicket() {
+    for (int last = 0; last < 7; last++) {
+      network.runFor(last == 6 ? 5 * SECOND_US : 0);
+      requestCut(member, new FanCut("live", last));
+      network.runFor(SECOND_US / 10);
+      answerCuts(edge, SAVED);
+    }
+
+    assertThat(results).hasSize(7).filteredOn(SAVED::equals).hasSize(6);
+    assertThat(results.get(5).status()).isEqualTo(Status.RATE_LIMITED);
+  }
+
+  private void requestCut(TestPhone phone, FanCut cut) {
+    phone.getNode().requestCut(phone.getLocalUs(), cut, results::add);
+  }
+
+  private void answerCuts(TestEdge receiver, CutResult result) {
+    receiver.cutBatches.forEach(
+        (batchId, cuts) -> cuts.forEach(cut -> receiver.node.onCutResult(batchId, cut, result)));
+    receiver.cutBatches.clear();
+    network.runFor(SECOND_US / 10);
+  }
+}
