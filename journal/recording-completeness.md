@@ -67,7 +67,7 @@ ffprobe resynchronises exactly as the decoder does, so both agreed on a file wit
 - Zeros at the end are an error even if a recorder wrote them as padding: an interrupted download of a preallocated file can have the same bytes.
 - Counting inside the first pass would save a download, but needs a result from each `Source`, and misses a file whose damaged start leaves it to ffmpeg's demuxer.
 - In HLS, ffmpeg owns the segments. `resync_size=32` makes ffprobe report the damage; 188 missed one of three test cases.
-- Sound that took over the video's PID was selected correctly, but its part also repeated the last video, on the same PID. A part's audio now has a reserved PID, and that sound is saved.
+- Sound that took over the video's PID was selected correctly, but its part also repeated the last video, on the same PID. A part's audio now has a reserved PID, and that sound is saved; if its timestamps restart, it is an error. ffprobe 9 refuses such a file.
 
 ## A playlist that cannot be opened
 
