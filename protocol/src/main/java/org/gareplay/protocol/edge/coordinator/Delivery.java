@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.coordinator;
 
 import java.util.Collection;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -12,6 +13,9 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param quartileShare by the weakest phone for which dependent layers are shed
  * @param blockShare by the median phone of a weak block, and so by its heads
  * @param usableShare the share of the turns that video can use
+ * @param reliableShare the part of the goodput to rely on, given the sample's size and the airtime
+ *     of member relays
+ * @param measured false while the shares are assumed
  */
 public record Delivery(
     double recentShare,
@@ -19,7 +23,9 @@ public record Delivery(
     double quartileShare,
     double medianShare,
     double blockShare,
-    double usableShare) {
+    double usableShare,
+    double reliableShare,
+    boolean measured) {
   /** Top-ups cost tower bytes even while there are slots for more phones than this. */
   private static final double MAX_TOP_UP_QUANTILE = 0.05;
 
@@ -32,11 +38,30 @@ public record Delivery(
   /** The tower supplies enough for the heads of all but this share of the blocks to decode. */
   private static final double WEAK_BLOCK_QUANTILE = 0.15;
 
+  /**
+   * Without spatial reuse, requests and their repair take the rest of the airtime. With it, a full
+   * channel has no feedback, and the tower completes the weakest phones.
+   */
+  private static final double SHARED_MEDIUM_BUDGET = 0.9;
+
+  /**
+   * Whatever its size, a segment costs about six symbols more: the copies of its records, and the
+   * padding and margins of two generations. The loads at which stands fail give the same figure.
+   */
+  private static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
+
   /** Assumes a loss of 30 %. Under spatial reuse, about 40 % of the slots are in range. */
   static Delivery assumeDelivery(boolean spatialReuse) {
     double share = spatialReuse ? 0.27 : 0.65;
     return new Delivery(
-        (spatialReuse ? 0.5 : 0.7) * share, share, 1.1 * share, 1.2 * share, 1.2 * share, 0.95);
+        (spatialReuse ? 0.5 : 0.7) * share,
+        share,
+        1.1 * share,
+        1.2 * share,
+        1.2 * share,
+        0.95,
+        1,
+        false);
   }
 
   static Delivery measureDelivery(Reception reception, Collection<BlockReport> reports) {
@@ -57,7 +82,24 @@ public record Delivery(
         trend * reception.getQuantile(BlockReport.Sample::mean, 0.25),
         medianShare,
         reception.getBlockQuantile(WEAK_BLOCK_QUANTILE),
-        reports.stream().mapToInt(BlockReport::usablePercent).average().orElse(100) / 100);
+        reports.stream().mapToInt(BlockReport::usablePercent).average().orElse(100) / 100,
+        reception.getConfidence() * reception.getHeadShare(),
+        true);
+  }
+
+  /**
+   * Returns the video bitrate that reaches nearly every phone if needed frames take the zone's full
+   * budget. The mean delivery sets it, and the last second's can only lower it.
+   *
+   * @param segmentRate the segments per second of all relayed streams
+   */
+  double getGoodputKbps(double airtimeKbps, boolean spatialReuse, double segmentRate) {
+    double budgetKbps = (spatialReuse ? 1 : SHARED_MEDIUM_BUDGET) * weakShare * airtimeKbps;
+    return Math.max(
+        1,
+        Math.min(
+            reliableShare * recentShare * airtimeKbps,
+            reliableShare * budgetKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
   }
 
   /** Returns the delivery if only {@code factor} of the frames can still be heard. */
@@ -68,7 +110,9 @@ public record Delivery(
         factor * quartileShare,
         factor * medianShare,
         factor * blockShare,
-        usableShare);
+        usableShare,
+        reliableShare,
+        measured);
   }
 
   static Delivery readFrom(WireReader reader) {
@@ -78,7 +122,9 @@ public record Delivery(
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
-        reader.readFloat32());
+        reader.readFloat32(),
+        reader.readFloat32(),
+        reader.readBoolean());
   }
 
   WireWriter writeTo(WireWriter writer) {
@@ -88,6 +134,8 @@ public record Delivery(
         .writeFloat32(quartileShare)
         .writeFloat32(medianShare)
         .writeFloat32(blockShare)
-        .writeFloat32(usableShare);
+        .writeFloat32(usableShare)
+        .writeFloat32(reliableShare)
+        .writeBoolean(measured);
   }
 }

@@ -14,11 +14,8 @@ final class LoadPlanner {
   /** What key layers, small symbols and a segment's variation in size leave of the goodput. */
   static final double EFFICIENCY = 0.93;
 
-  /** The frames that the weakest phone needs, over the mean that would just suffice. */
-  private static final double REDUNDANCY_FACTOR = 1.06;
-
-  /** A higher rendition needs this much room: a segment varies in size by about as much. */
-  private static final double RISE_FACTOR = 1.1;
+  /** A higher load needs this much spare capacity, which exceeds the noise of a mean delivery. */
+  private static final double RISE_FACTOR = 1.05;
 
   /** However many phones wait for saved video, live video keeps a fifth. */
   private static final double MAX_REPLAY_SHARE = 0.8;
@@ -26,26 +23,11 @@ final class LoadPlanner {
   /** A phone that waits for saved video weighs this much more than one that watches live. */
   private static final double REPLAY_WEIGHT = 1.5;
 
-  /** Needed frames leave the rest of the airtime for a key frame's queue to drain. */
-  private static final double MAX_NEEDED_SHARE = 0.9;
-
   /** A replay starts once its first segment has arrived, so it must arrive faster than it plays. */
   private static final double REPLAY_SPEED = 2;
 
-  /** A low margin shows bursts that the mean delivery hides. They at most double the redundancy. */
-  private static final double MIN_PROTECTED_MARGIN = 0.25;
-
-  /** Smaller blocks have downloader slots for only a few heads, which leave phones unreached. */
-  private static final int MAX_SPARSE_PHONE_COUNT = 40;
-
-  /** In a sparse zone, the median phone hears little more than its own block's heads. */
-  private static final double MAX_SPARSE_SHARE = 1.0 / 3;
-
-  /** Needed frames up to this share leave room for requests, members and optional frames. */
-  private static final double MAX_SPARSE_NEEDED_SHARE = 0.5;
-
   /** Optional frames span windows, and so serve the phones whose requests nobody hears. */
-  private static final double MIN_OPTIONAL_MARGIN = 0.6;
+  private static final double MIN_OPTIONAL_SHARE = 0.75;
 
   private LoadPlanner() {}
 
@@ -66,8 +48,8 @@ final class LoadPlanner {
       double audienceShare) {
     Delivery delivery = previous.delivery();
     double airtimeKbps = getAirtimeKbps(previous.plan(), delivery, radio);
-    double radioKbps =
-        previous.controller().getLimitKbps(EFFICIENCY * delivery.recentShare() * airtimeKbps);
+    RadioController controller = previous.controller();
+    double radioKbps = controller.capacityKbps();
     double replayShare = Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare);
     double liveKbps = (1 - replayShare) * Math.min(radioKbps, EFFICIENCY * towerKbps);
     double sheddingKbps = Math.min(towerKbps, EFFICIENCY * delivery.quartileShare() * airtimeKbps);
@@ -83,37 +65,21 @@ final class LoadPlanner {
               playoutDelayMs);
     }
     double kbps = Math.max(1, live.kbps());
-    // Phones that miss in sparse blocks hear no head, so they need members and not more frames.
-    boolean smallBlocks = getMeanPhoneCount(previous) < MAX_SPARSE_PHONE_COUNT;
-    boolean sparse = smallBlocks && delivery.medianShare() < MAX_SPARSE_SHARE;
     // While layers are shed, more redundancy would only delay the key layers. It also takes the
     // airtime that the rendition has left to saved video.
-    double minMargin = Math.max(MIN_PROTECTED_MARGIN, replayShare / MAX_REPLAY_SHARE);
-    double margin =
-        sparse || Allocation.isAnyShed(live.allocations())
-            ? 1
-            : Math.max(minMargin, previous.controller().margin());
-    // Frames beyond the airtime would only queue, and delay the following segments.
     double redundancy =
-        Math.max(
-            1,
-            Math.min(
-                REDUNDANCY_FACTOR / delivery.weakShare() / Math.sqrt(margin),
-                MAX_NEEDED_SHARE * airtimeKbps / kbps));
-    double neededShare = redundancy * kbps / airtimeKbps;
-    boolean roomy = neededShare < MAX_SPARSE_NEEDED_SHARE;
+        controller.getRedundancy(
+            delivery.weakShare(),
+            kbps,
+            airtimeKbps,
+            Allocation.isAnyShed(live.allocations()) ? 0 : 1 - replayShare / MAX_REPLAY_SHARE);
+    // The airtime that a slow start withholds is not spare: requests and relays would congest it.
+    double neededShare = redundancy * kbps / airtimeKbps / controller.slowStartShare();
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     SupplyPlanner.Supply supply =
         SupplyPlanner.planSupply(
             previous,
-            new SupplyPlanner.RadioLoad(
-                kbps,
-                topKbps,
-                redundancy,
-                neededShare,
-                replayShare,
-                margin,
-                sparse || (smallBlocks && roomy)),
+            new SupplyPlanner.RadioLoad(kbps, topKbps, redundancy, neededShare, replayShare),
             towerKbps);
     int contentionPercent = supply.contentionPercent();
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
@@ -124,14 +90,14 @@ final class LoadPlanner {
         live.allocations(),
         grantClips(clips, replayKbps),
         live.kbps(),
-        topKbps / Math.max(1, radioKbps),
+        topKbps / Math.max(1, radioKbps / controller.slowStartShare()),
         topKbps / Math.max(1, towerKbps),
         redundancy,
         supply.ratio(),
         supply.factor(),
         // After misses, some of the idle turns are of more use to repair and member relays.
         (1 - contentionPercent / 200.0)
-            * Math.max(roomy || sparse ? MIN_OPTIONAL_MARGIN : 0, previous.controller().margin()),
+            * Math.max(MIN_OPTIONAL_SHARE * (1 - neededShare), controller.budgetShare()),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
   }
 
@@ -146,14 +112,6 @@ final class LoadPlanner {
       grants.add(new Grant(clip.id(), rendition, clip.renditionKbps().get(rendition)));
     }
     return grants;
-  }
-
-  private static double getMeanPhoneCount(ZoneSchedule zone) {
-    return zone.blocks().stream()
-        .mapToInt(ZoneSchedule.Block::phoneCount)
-        .filter(count -> count > 0)
-        .average()
-        .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Returns the bitrate of frames that the heads can transmit in all slots together. */

@@ -118,7 +118,7 @@ final class Reception {
 
   /** Returns the share of the phones that the tower can top up at once. */
   double getTopUpShare() {
-    return (double) topUpSlotCount / Math.max(1, samples.size());
+    return (double) topUpSlotCount / Math.max(1, isMeasured() ? samples.size() : phoneCount);
   }
 
   /**
@@ -174,18 +174,20 @@ final class Reception {
     return 1 / (1 + RELAY_COST * Math.max(0, unreachedShare - MAX_SHADOWED_SHARE));
   }
 
-  /** Returns the demand for top-ups, or the misses, over what is tolerable. */
-  double getDistress() {
+  /**
+   * Returns the demand for top-ups, or the misses, over what is tolerable. Reached and unreached
+   * phones are counted apart, and each count lacks one phone, which may be faulty or report
+   * falsely.
+   */
+  double getLossLevel() {
     double tolerableShare = Math.min(MAX_TOP_UP_SHARE, PHONES_PER_SLOT * getTopUpShare());
-    double missCount =
-        samples.stream().filter(BlockReport.Sample::missed).count()
-            + UNREACHED_WEIGHT * unreachedMissCount;
-    // One report may be false, and in a crowd one more phone may be faulty.
-    double excessCount = Math.max(0, missCount - (phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0));
+    long missCount = samples.stream().filter(BlockReport.Sample::missed).count();
     return Math.max(
         (getShare(BlockReport.Sample::toppedUp)
-                + Math.max(0, unreachedTopUpCount - 1.0) / Math.max(1, phoneCount))
+                + getCorroboratedShare(unreachedTopUpCount, phoneCount))
             / Math.max(Delivery.WEAK_QUANTILE, tolerableShare),
-        excessCount / Math.max(1, phoneCount) / TOLERABLE_MISSED_SHARE);
+        (getCorroboratedShare(missCount, phoneCount)
+                + UNREACHED_WEIGHT * getCorroboratedShare(unreachedMissCount, phoneCount))
+            / TOLERABLE_MISSED_SHARE);
   }
 }

@@ -17,11 +17,14 @@ final class SupplyPlanner {
    */
   private static final int MIN_CONTENTION_PERCENT = 10;
 
-  /** Below this margin, top-ups have failed to replace feedback even under spatial reuse. */
-  private static final double MIN_TOPPED_UP_MARGIN = 0.5;
+  /** Below this budget share, top-ups have failed to replace feedback even under spatial reuse. */
+  private static final double MIN_TOPPED_UP_BUDGET_SHARE = 0.7;
 
   /** The share at which phones may ask members although they hear heads. */
-  private static final int MIN_SPARSE_CONTENTION_PERCENT = 30;
+  private static final int MEMBER_CONTENTION_PERCENT = 30;
+
+  /** Needed frames up to this share of the airtime leave enough of it for member relays. */
+  private static final double MAX_MEMBER_NEEDED_SHARE = 0.5;
 
   /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
   private static final double SPARE_TOWER_SHARE = 0.5;
@@ -33,17 +36,9 @@ final class SupplyPlanner {
    * @param topKbps the bitrate of the watched streams' top renditions
    * @param neededShare the share of the airtime that {@code redundancy} times {@code kbps} takes
    * @param replayShare the share of the capacity that is reserved for saved video
-   * @param margin the margin from which {@code redundancy} follows
-   * @param needsMembers whether phones that miss are likely to hear no head
    */
   record RadioLoad(
-      double kbps,
-      double topKbps,
-      double redundancy,
-      double neededShare,
-      double replayShare,
-      double margin,
-      boolean needsMembers) {}
+      double kbps, double topKbps, double redundancy, double neededShare, double replayShare) {}
 
   /** See {@link Load#supplyRatio}, {@link Load#supplyFactor} and {@link Load#spare}. */
   record Supply(double ratio, double factor, int contentionPercent) {}
@@ -64,7 +59,11 @@ final class SupplyPlanner {
             ? Math.min(load.redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
             : load.redundancy,
         // Misses on a channel with idle airtime suggest heads that hear too little to recode.
-        Math.max(1, Math.min(1 / zone.controller().margin(), maxSupplyKbps / load.kbps)),
+        Math.max(
+            1,
+            Math.min(
+                zone.controller().protection() / zone.controller().budgetShare(),
+                maxSupplyKbps / load.kbps)),
         getContentionPercent(zone, load, shared));
   }
 
@@ -72,11 +71,12 @@ final class SupplyPlanner {
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare =
         Math.max(0, 1 - load.neededShare / (shared ? 1 : zone.delivery().medianShare()));
-    boolean toppedUp = zone.hasSpatialReuse() && load.margin >= MIN_TOPPED_UP_MARGIN;
+    boolean failing = zone.controller().budgetShare() < MIN_TOPPED_UP_BUDGET_SHARE;
+    boolean toppedUp = zone.hasSpatialReuse() && !failing;
     int percent =
         Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, 10 * (int) (10 * spareShare * spareShare));
-    return load.needsMembers && zone.controller().margin() < MIN_TOPPED_UP_MARGIN
-        ? Math.max(MIN_SPARSE_CONTENTION_PERCENT, percent)
+    return failing && load.neededShare < MAX_MEMBER_NEEDED_SHARE
+        ? Math.max(MEMBER_CONTENTION_PERCENT, percent)
         : percent;
   }
 }

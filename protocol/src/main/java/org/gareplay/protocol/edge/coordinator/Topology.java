@@ -64,7 +64,7 @@ final class Topology {
   /** For each block, when it last heard each other block well enough to share a zone. */
   private final Map<Integer, Map<Integer, Long>> linksByBlock = new HashMap<>();
 
-  private final double[] margins;
+  private final double[] protections;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
 
@@ -85,8 +85,8 @@ final class Topology {
     phoneCounts = new PeakCounts(blocks.size());
     absentCounts = new PeakCounts(blocks.size());
     censusDueUs = schedule == null ? nowUs + TIMEOUT_US : nowUs;
-    margins = new double[blocks.size()];
-    Arrays.fill(margins, 1);
+    protections = new double[blocks.size()];
+    Arrays.fill(protections, 1);
     watchedMasks = new int[blocks.size()];
     hearings = new UplinkMessage.HearingReport[blocks.size()];
     zoneIds = new int[blocks.size()];
@@ -107,9 +107,9 @@ final class Topology {
     }
   }
 
-  /** Notes the zone's margin. The lower it is, the weaker are the neighbours that join the zone. */
-  void setMargin(ZoneSchedule zone) {
-    zone.blocks().forEach(block -> margins[block.id()] = zone.controller().margin());
+  /** Notes the zone's protection. The higher it is, the fainter are the neighbours that join. */
+  void setProtection(ZoneSchedule zone) {
+    zone.blocks().forEach(block -> protections[block.id()] = zone.controller().protection());
   }
 
   /** Applies the current reports. Several edges may each serve some phones of a block. */
@@ -280,8 +280,7 @@ final class Topology {
       if (source != null
           && heard.frameRate()
               > LINK_SHARE
-                  * margins[block]
-                  * margins[block]
+                  / Math.pow(protections[block], 4)
                   * source.sentFrameRate()
                   / (zoneIds[block] == zoneIds[heard.block()] ? 2 : 1)) {
         links.put(heard.block(), nowUs);

@@ -29,10 +29,14 @@ final class VenuePlanner {
 
   private static final int SETTLING_PROBE_INTERVAL = 8;
 
+  /** Phones have measured a plan after this long, unless they hear no other phone. */
+  private static final long MEASURING_US = 3_500_000;
+
   private final VenueMap venue;
   private final RadioProfile radio;
   private final RenditionRates rates;
   private final Topology topology;
+  private final PlanTuner tuner;
 
   /** Continues from {@code schedule}, or starts from the map. */
   VenuePlanner(
@@ -45,6 +49,7 @@ final class VenuePlanner {
     this.radio = radio;
     this.rates = rates;
     topology = new Topology(nowUs, venue, radio, schedule);
+    tuner = new PlanTuner(radio);
   }
 
   /** Returns the next schedules; {@code previous} is null for the first. */
@@ -58,7 +63,7 @@ final class VenuePlanner {
     int[] zoneIndexesByBlock = new int[venue.blocks().size()];
     int[] weightsByBlock = new int[venue.blocks().size()];
     for (int index = 0; index < previousZones.size(); index++) {
-      topology.setMargin(previousZones.get(index));
+      topology.setProtection(previousZones.get(index));
       for (ZoneSchedule.Block block : previousZones.get(index).blocks()) {
         zoneIndexesByBlock[block.id()] = index;
         weightsByBlock[block.id()] = 1 + block.phoneCount();
@@ -100,42 +105,24 @@ final class VenuePlanner {
       Directory directory) {
     ZoneSchedule zone = previous == null ? createFirstSchedule(nowUs) : previous;
     Reception reception = new Reception(reports, zone.measuredFromUs());
-    Delivery delivery = zone.delivery();
-    RateController controller = zone.controller();
-    AirtimePlan plan = zone.plan();
-    List<Directory.Entry> streams = listWatchedStreams(zone.blocks(), directory);
-    boolean shedding = Allocation.isAnyShed(zone.load().allocations());
-    // Misses that shedding, the tower or an outage of the servers explains say nothing about the
-    // radio.
-    double distress =
-        shedding
-                || getTowerKbps(zone, reports) < zone.load().kbps()
-                || streams.stream().allMatch(stream -> rates.isResuming(nowUs, stream))
-            ? 0
-            : reception.getDistress();
+    List<Directory.Entry> relayed = listWatchedStreams(zone.blocks(), directory);
+    double lossLevel = getLossLevel(nowUs, zone, relayed, reception, reports);
+    boolean quiet = relayed.stream().allMatch(rates::isQuiet);
+    // Shedding starves the phones that heads do not reach, so it must not wait for their samples.
+    boolean measurable =
+        reception.isMeasured()
+            || (Allocation.isAnyShed(zone.load().allocations()) && reception.getPhoneCount() > 0);
     // Under spatial reuse, a quiet scene hides the interference that a busy one will meet.
     boolean misleading =
-        controller.kbps() > 0
-            && distress <= 1
-            && zone.hasSpatialReuse()
-            && streams.stream().allMatch(rates::isQuiet);
-    // Shedding starves the phones that heads do not reach, so it must not wait for their samples.
-    boolean measurable = reception.isMeasured() || (shedding && reception.getPhoneCount() > 0);
-    if (measurable && !misleading) {
-      delivery = Delivery.measureDelivery(reception, reports);
-      controller =
-          controller.advance(
-              nowUs,
-              elapsedUs,
-              reception.getConfidence()
-                  * reception.getHeadShare()
-                  * delivery.recentShare()
-                  * LoadPlanner.getAirtimeKbps(plan, delivery, radio),
-              distress,
-              zone.load().kbps());
-    }
-
-    plan = PlanTuner.tunePlan(plan, radio, reception, topology.getReachM(nowUs, blockIds));
+        quiet && zone.hasSpatialReuse() && zone.delivery().measured() && lossLevel <= 1;
+    Delivery delivery =
+        measurable && !misleading ? Delivery.measureDelivery(reception, reports) : zone.delivery();
+    AirtimePlan plan =
+        tuner.tunePlan(
+            nowUs, blockIds, zone.plan(), reception, topology.getReachM(nowUs, blockIds));
+    delivery =
+        delivery.scaleShares(
+            tuner.predictDeliveryFactor(zone.plan().rate(), plan.rate(), reception));
 
     Map<Integer, List<Integer>> slotsByBlock = new HashMap<>();
     plan = assignSlots(nowUs, zone, plan, blockIds, slotsByBlock);
@@ -166,14 +153,29 @@ final class VenuePlanner {
     long measuredFromUs = changed ? nowUs + PLAN_CHANGE_US : zone.measuredFromUs();
     if (blocks.size() > zone.blocks().size() && plan.slotCount() > zone.plan().slotCount()) {
       // Until it is measured, the slots of the blocks that have joined may reach nobody here.
-      double keptShare = (double) zone.plan().slotCount() / plan.slotCount();
-      delivery = delivery.scaleShares(keptShare);
-      controller = controller.scaleLimit(keptShare);
+      delivery = delivery.scaleShares((double) zone.plan().slotCount() / plan.slotCount());
     }
-    controller = replanned ? controller.forgetGoodput() : controller;
-    if (controller.kbps() == 0) {
-      delivery = Delivery.assumeDelivery(ZoneSchedule.hasSpatialReuse(plan, blocks));
-    }
+    boolean spatialReuse = ZoneSchedule.hasSpatialReuse(plan, blocks);
+    delivery = replanned || !delivery.measured() ? Delivery.assumeDelivery(spatialReuse) : delivery;
+    // Without a measurement, losses count only while a new plan explains that. An outage does not.
+    boolean measuring = nowUs - measuredFromUs < MEASURING_US;
+    boolean reporting = measurable || (measuring && zone.controller().overloads().isStarted());
+    RadioController controller =
+        zone.controller()
+            .addObservation(
+                nowUs,
+                elapsedUs,
+                new RadioController.Observation(
+                    delivery.getGoodputKbps(
+                        LoadPlanner.getAirtimeKbps(plan, delivery, radio),
+                        spatialReuse,
+                        listWatchedStreams(blocks, directory).stream()
+                            .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
+                            .sum()),
+                    reporting ? lossLevel : Double.NaN,
+                    zone.load().kbps(),
+                    measuring && !delivery.measured(),
+                    quiet));
     int probeInterval =
         nowUs - measuredFromUs < SETTLING_US
             ? SETTLING_PROBE_INTERVAL
@@ -195,6 +197,20 @@ final class VenuePlanner {
         plan, measuredFromUs, probeInterval, blocks, delivery, controller, load);
   }
 
+  /** Losses that shedding, the tower or an outage of the servers explains are not the radio's. */
+  private double getLossLevel(
+      long nowUs,
+      ZoneSchedule zone,
+      List<Directory.Entry> streams,
+      Reception reception,
+      List<BlockReport> reports) {
+    return Allocation.isAnyShed(zone.load().allocations())
+            || getTowerKbps(zone, reports) < zone.load().kbps()
+            || streams.stream().allMatch(stream -> rates.isResuming(nowUs, stream))
+        ? 0
+        : reception.getLossLevel();
+  }
+
   private ZoneSchedule createFirstSchedule(long nowUs) {
     return new ZoneSchedule(
         AirtimePlan.assumePlan(radio),
@@ -202,7 +218,7 @@ final class VenuePlanner {
         SETTLING_PROBE_INTERVAL,
         Collections.emptyList(),
         Delivery.assumeDelivery(false),
-        RateController.UNMEASURED,
+        RadioController.INITIAL,
         new Load(
             Collections.emptyList(),
             Collections.emptyList(),

@@ -19,7 +19,7 @@ public record ZoneSchedule(
     int probeInterval,
     List<Block> blocks,
     Delivery delivery,
-    RateController controller,
+    RadioController controller,
     Load load) {
   /**
    * One block's part of the schedule. An empty block shares a slot with its nearest neighbour, so
@@ -79,7 +79,7 @@ public record ZoneSchedule(
                     in.readList(VenueMap.MAX_BLOCK_COUNT, WireReader::readUint16),
                     in.readUint16())),
         Delivery.readFrom(reader),
-        RateController.readFrom(reader),
+        RadioController.readFrom(reader),
         Load.readFrom(reader));
   }
 

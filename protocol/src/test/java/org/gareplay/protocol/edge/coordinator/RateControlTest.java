@@ -89,7 +89,7 @@ class RateControlTest {
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
   }
 
-  /** For 5 s, phones report on the time without heads. On a roomy channel, that takes 10 s. */
+  /** For 5 s, phones report on the time without heads. Far below the goodput, that takes 10 s. */
   @ParameterizedTest
   @CsvSource({"0.34, 3200", "0.9, 4000"})
   void shouldStepDownSoonAfterColdStartOnlyNearGoodput(double share, int expectedKbps) {
@@ -152,7 +152,7 @@ class RateControlTest {
   }
 
   @Test
-  void shouldReachLowestRenditionUnderLastingMissesOnRoomyChannel() {
+  void shouldReachLowestRenditionUnderLastingMissesDespiteIdleAirtime() {
     setPhones(10, SyntheticVenue.createSample(0.9, false, true, false), 0.9);
 
     assertThat(venue.runFor(SETTLED_US)).endsWith(Collections.min(SyntheticVenue.LADDER_KBPS));
@@ -244,12 +244,12 @@ class RateControlTest {
   @ParameterizedTest
   @CsvSource({"2, true", "5, false"})
   void shouldBlameLoadForMissesOnlyIfPublicationWasSteady(int gapSeconds, boolean lowered) {
-    addSegments(1_000_000);
+    addSegments(venue, 1_000_000);
     venue.runFor(gapSeconds * SECOND_US);
     setPhones(
         45, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, true, false), SUFFICIENT_SHARE);
     for (int count = 0; count < 2; count++) {
-      addSegments(1_000_000);
+      addSegments(venue, 1_000_000);
       venue.runFor(2 * SECOND_US);
     }
 
@@ -302,14 +302,14 @@ class RateControlTest {
     venue.setDelivery(SUFFICIENT_SHARE / 2);
     venue.runFor(SETTLED_US);
     int expectedKbps = venue.getLiveKbps(0);
-    addSegments(12_000);
+    addSegments(venue, 12_000);
 
     assertThat(venue.runFor(SETTLED_US)).containsOnly(expectedKbps);
   }
 
   @Test
   void shouldPlanWithMeasuredBitrateOfRenditionThatExceedsItsNominalOne() {
-    addSegments(1_500_000);
+    addSegments(venue, 1_500_000);
 
     assertThat(venue.runFor(SECOND_US)).endsWith(3200);
   }
@@ -391,14 +391,81 @@ class RateControlTest {
   void shouldMoveToRateWhoseProbesDeliverMost(
       int slower, int planned, int faster, int expectedSign) {
     Rate previous = getZone().plan().rate();
+    setProbedSamples(slower, planned, faster);
+    venue.runFor(SECOND_US / 5);
+
+    assertThat(Integer.signum(getZone().plan().rate().compareTo(previous))).isEqualTo(expectedSign);
+  }
+
+  /** The probes of each rate promise a gain at the other one. */
+  @Test
+  void shouldNotAlternateBetweenRates() {
+    Rate fastRate = getZone().plan().rate();
+    venue.samples =
+        block ->
+            Collections.nCopies(
+                SyntheticVenue.PHONES_PER_BLOCK,
+                getZone().plan().rate() == fastRate
+                    ? new BlockReport.Sample(100, 100, 200, 20, false, false, false)
+                    : new BlockReport.Sample(100, 100, 110, 85, false, false, false));
+    venue.runFor(SECOND_US / 5);
+    ZoneSchedule slowed = getZone();
+
+    venue.runFor(15 * SECOND_US);
+
+    assertThat(slowed.plan().rate()).isLessThan(fastRate);
+    assertThat(getZone().measuredFromUs()).isEqualTo(slowed.measuredFromUs());
+  }
+
+  @Test
+  void shouldStepDownOnMissesWhileNewRateIsUnmeasured() {
+    setProbedSamples(130, 100, 90);
+    venue.runFor(SECOND_US / 5);
+    setPhones(5, SyntheticVenue.createSample(0, false, true, false), 0);
+
+    assertThat(venue.runFor(2 * SECOND_US)).endsWith(3200);
+  }
+
+  @Test
+  void shouldRaiseRedundancyForFasterRateBeforeItIsMeasured() {
+    setProbedSamples(130, 100, 85);
+    venue.runFor(SECOND_US / 5);
+
+    assertThat(getZone().load().redundancy()).isGreaterThan(BlockReport.Sample.SCALE / 85.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, true", "1, 1, false"})
+  void shouldDisregardOnlyOneReachedAndOneUnreachedMiss(
+      int reachedCount, int unreachedCount, boolean lowered) {
+    List<BlockReport.Sample> samples = new ArrayList<>(SyntheticVenue.createSamples(0.5));
+    samples.addAll(
+        Collections.nCopies(reachedCount, SyntheticVenue.createSample(0.5, false, true, false)));
+    samples.addAll(
+        Collections.nCopies(unreachedCount, SyntheticVenue.createSample(0.1, false, true, false)));
+    venue.samples = block -> block == 0 ? samples : List.of();
+
+    assertThat(venue.runFor(3 * SECOND_US)).last().matches(kbps -> kbps < TOP_KBPS == lowered);
+  }
+
+  @Test
+  void shouldEndSlowStartOnlyOnceQuietSceneHasEnded() {
+    SyntheticVenue starting = new SyntheticVenue(TestMaps.createGrid(BLOCK_COUNT, 5, 7));
+    starting.setDelivery(SUFFICIENT_SHARE);
+    addSegments(starting, 12_000);
+    assertThat(starting.runFor(SETTLED_US)).allMatch(kbps -> kbps <= 2400);
+
+    addSegments(starting, 1_000_000);
+
+    assertThat(starting.runFor(5 * SECOND_US)).isSorted().endsWith(TOP_KBPS);
+  }
+
+  private void setProbedSamples(int slower, int planned, int faster) {
     venue.samples =
         block ->
             Collections.nCopies(
                 SyntheticVenue.PHONES_PER_BLOCK,
                 new BlockReport.Sample(planned, planned, slower, faster, false, false, false));
-    venue.runFor(SECOND_US / 5);
-
-    assertThat(Integer.signum(getZone().plan().rate().compareTo(previous))).isEqualTo(expectedSign);
   }
 
   private ZoneSchedule getZone() {
@@ -417,9 +484,9 @@ class RateControlTest {
   }
 
   /** Publishes 2 s of the top rendition with {@code byteCount} bytes each, twice. */
-  private void addSegments(int byteCount) {
+  private void addSegments(SyntheticVenue target, int byteCount) {
     for (int count = 0; count < 2; count++) {
-      venue.addManifest(origin.captureSegment(LIVE_ID, byteCount, false).getManifest());
+      target.addManifest(origin.captureSegment(LIVE_ID, byteCount, false).getManifest());
     }
   }
 }

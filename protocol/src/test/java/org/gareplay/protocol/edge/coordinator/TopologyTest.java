@@ -48,7 +48,7 @@ class TopologyTest {
   }
 
   @Test
-  void shouldMergeWithFaintNeighbourOnlyAfterMissesAndKeepTheLargerZonesMargin() {
+  void shouldMergeWithFaintNeighbourOnlyAfterMissesAndKeepTheLargerZonesBudget() {
     SyntheticVenue venue = createVenue(20);
     venue.hearing = (listener, sender) -> true;
     venue.heardShare = (listener, sender) -> isSameStand(listener, sender) ? 1 : 0.1;
@@ -63,7 +63,8 @@ class TopologyTest {
     venue.runFor(2 * SECOND_US);
 
     assertThat(venue.listZones()).containsExactly(ALL_BLOCKS);
-    assertThat(venue.getSchedule().getZone(5).controller().margin()).isLessThan(0.5);
+    RadioController controller = venue.getSchedule().getZone(5).controller();
+    assertThat(controller.budgetShare() / controller.protection()).isLessThan(0.5);
   }
 
   @Test
@@ -79,7 +80,7 @@ class TopologyTest {
 
     assertThat(venue.runFor(3 * SECOND_US)).allMatch(kbps -> kbps <= expectedKbps);
     assertThat(venue.getSchedule().getZone(0).plan()).isNotEqualTo(previous);
-    assertThat(venue.getSchedule().getZone(0).controller().kbps()).isZero();
+    assertThat(venue.getSchedule().getZone(0).delivery().measured()).isFalse();
   }
 
   @Test
@@ -108,7 +109,8 @@ class TopologyTest {
     venue.runFor(SECOND_US / 2);
 
     ZoneSchedule merged = venue.getSchedule().getZone(0);
-    assertThat(merged.controller().kbps()).isBetween(1.0, 0.7 * previous.controller().kbps());
+    assertThat(merged.controller().capacityKbps())
+        .isBetween(1.0, 0.7 * previous.controller().capacityKbps());
     assertThat(merged.load().redundancy()).isGreaterThan(1.4 * previous.load().redundancy());
   }
 

@@ -204,7 +204,7 @@ class ShareCutterTest {
             planned.measuredFromUs(),
             planned.probeInterval(),
             planned.blocks(),
-            new Delivery(0.265, 0.265, 0.53, 0.6, 0.6, 1),
+            new Delivery(0.265, 0.265, 0.53, 0.6, 0.6, 1, 1, true),
             planned.controller(),
             new Load(
                 planned.load().allocations(),
