@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.coordinator;
 
 import java.util.List;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param measuredFromUs that of the schedule which the edge holds
  * @param phoneCount the phones that are enrolled at this edge
  * @param watchedMask bit {@code i} is the stream of rank {@code i}
+ * @param viewerCounts by rank, the phones that watch each stream
  * @param hearing the sum of what its heads send, and the mean of what they hear; null until
  *     measured
  * @param usablePercent the share of the heads' turns that control frames and other senders leave
@@ -29,6 +31,7 @@ public record BlockReport(
     int phoneCount,
     int headCount,
     int watchedMask,
+    List<Integer> viewerCounts,
     UplinkMessage.@Nullable HearingReport hearing,
     int usablePercent,
     int towerKbps,
@@ -97,6 +100,7 @@ public record BlockReport(
         reader.readUint16(),
         reader.readUint8(),
         reader.readUint16(),
+        reader.readList(Directory.MAX_STREAM_COUNT, WireReader::readUint16),
         reader.readBoolean() ? UplinkMessage.HearingReport.readFrom(reader) : null,
         reader.readUint8(),
         reader.readInt32(),
@@ -115,6 +119,7 @@ public record BlockReport(
         .writeInt16(report.phoneCount)
         .writeInt8(report.headCount)
         .writeInt16(report.watchedMask)
+        .writeList(report.viewerCounts, WireWriter::writeInt16)
         .writeBoolean(report.hearing != null);
     if (report.hearing != null) {
       report.hearing.writeTo(writer);

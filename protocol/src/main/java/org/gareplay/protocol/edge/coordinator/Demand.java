@@ -18,6 +18,11 @@ public record Demand(int id, List<Integer> renditionKbps, int audience, int floo
   /** The most pushed clips that one block reports, and that one zone carries. */
   public static final int MAX_CLIP_COUNT = 16;
 
+  /** Returns the bitrate of {@code rendition}; 0 for {@link UtilityAllocator#DECLINED}. */
+  public int getKbps(int rendition) {
+    return rendition == UtilityAllocator.DECLINED ? 0 : renditionKbps.get(rendition);
+  }
+
   static Demand readFrom(WireReader reader) {
     int id = reader.readInt32();
     List<Integer> renditionKbps =

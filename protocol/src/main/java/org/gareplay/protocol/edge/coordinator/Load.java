@@ -8,8 +8,10 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a zone's live video takes, and what follows for its heads.
+ * What a zone's cameras and pushed clips take, and what follows for its heads.
  *
+ * @param capacityKbps the bitrate that the radio and the tower allow all video together
+ * @param savedKbps the part of that which is reserved for saved video that phones request
  * @param airtimeDemand the bitrate of the top renditions over what the channel carries
  * @param towerDemand the same bitrate over what the tower can supply
  * @param redundancy the frames that all slots together need to carry per source symbol
@@ -22,6 +24,8 @@ public record Load(
     List<Allocation> allocations,
     List<Grant> clipGrants,
     double kbps,
+    double capacityKbps,
+    double savedKbps,
     double airtimeDemand,
     double towerDemand,
     double redundancy,
@@ -41,6 +45,11 @@ public record Load(
     return new Allocation(streamId, 0, Allocation.UNLIMITED_RUN);
   }
 
+  /** Returns the capacity that nothing is allocated or reserved for. */
+  public double getSpareKbps() {
+    return Math.max(0, capacityKbps - savedKbps - kbps);
+  }
+
   /** Returns the grant of a pushed clip, or null if the zone does not carry it. */
   public @Nullable Grant findClipGrant(int id) {
     return clipGrants.stream().filter(grant -> grant.id() == id).findAny().orElse(null);
@@ -52,6 +61,8 @@ public record Load(
             Directory.MAX_STREAM_COUNT,
             in -> new Allocation(in.readInt32(), in.readUint8(), in.readUint8())),
         reader.readList(Demand.MAX_CLIP_COUNT, Grant::readFrom),
+        reader.readFloat32(),
+        reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
@@ -73,6 +84,8 @@ public record Load(
         writer
             .writeList(clipGrants, Grant::writeTo)
             .writeFloat32(kbps)
+            .writeFloat32(capacityKbps)
+            .writeFloat32(savedKbps)
             .writeFloat32(airtimeDemand)
             .writeFloat32(towerDemand)
             .writeFloat32(redundancy)

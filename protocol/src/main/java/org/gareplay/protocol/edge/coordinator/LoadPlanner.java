@@ -1,11 +1,8 @@
 package org.gareplay.protocol.edge.coordinator;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.SpareAirtime;
-import org.gareplay.protocol.record.Directory;
 
 /**
  * Divides a zone's airtime: needed live frames first, then replays, contention and optional frames.
@@ -13,9 +10,6 @@ import org.gareplay.protocol.record.Directory;
 final class LoadPlanner {
   /** What key layers, small symbols and a segment's variation in size leave of the goodput. */
   static final double EFFICIENCY = 0.93;
-
-  /** A higher load needs this much spare capacity, which exceeds the noise of a mean delivery. */
-  private static final double RISE_FACTOR = 1.05;
 
   /** However many phones wait for saved video, live video keeps a fifth. */
   private static final double MAX_REPLAY_SHARE = 0.8;
@@ -32,7 +26,7 @@ final class LoadPlanner {
   private LoadPlanner() {}
 
   /**
-   * Returns the load of {@code streams}, which are in rank order.
+   * Returns the load that serves {@code demands}.
    *
    * @param previous the zone's schedule with the previous load
    * @param audienceShare the share of the phones that wait for saved segments
@@ -40,10 +34,8 @@ final class LoadPlanner {
   static Load planLoad(
       ZoneSchedule previous,
       RadioProfile radio,
-      List<Directory.Entry> streams,
-      List<Demand> clips,
+      ZoneDemands demands,
       RenditionRates rates,
-      int playoutDelayMs,
       double towerKbps,
       double audienceShare) {
     Delivery delivery = previous.delivery();
@@ -51,19 +43,16 @@ final class LoadPlanner {
     RadioController controller = previous.controller();
     double radioKbps = controller.capacityKbps();
     double replayShare = Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare);
-    double liveKbps = (1 - replayShare) * Math.min(radioKbps, EFFICIENCY * towerKbps);
+    double capacityKbps = Math.min(radioKbps, EFFICIENCY * towerKbps);
     double sheddingKbps = Math.min(towerKbps, EFFICIENCY * delivery.quartileShare() * airtimeKbps);
+    Load last = previous.load();
     StreamAllocator.Result live =
-        StreamAllocator.allocateStreams(streams, rates, liveKbps, sheddingKbps, playoutDelayMs);
-    if (live.kbps() > previous.load().kbps()) {
-      live =
-          StreamAllocator.allocateStreams(
-              streams,
-              rates,
-              Math.max(previous.load().kbps(), liveKbps / RISE_FACTOR),
-              sheddingKbps,
-              playoutDelayMs);
-    }
+        StreamAllocator.allocateStreams(
+            demands,
+            rates,
+            new StreamAllocator.Result(last.allocations(), last.clipGrants(), last.kbps()),
+            (1 - replayShare) * capacityKbps,
+            sheddingKbps);
     double kbps = Math.max(1, live.kbps());
     // While layers are shed, more redundancy would only delay the key layers. It also takes the
     // airtime that the rendition has left to saved video.
@@ -75,7 +64,8 @@ final class LoadPlanner {
             Allocation.isAnyShed(live.allocations()) ? 0 : 1 - replayShare / MAX_REPLAY_SHARE);
     // The airtime that a slow start withholds is not spare: requests and relays would congest it.
     double neededShare = redundancy * kbps / airtimeKbps / controller.slowStartShare();
-    double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
+    double topKbps =
+        demands.streams().stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     SupplyPlanner.Supply supply =
         SupplyPlanner.planSupply(
             previous,
@@ -88,8 +78,10 @@ final class LoadPlanner {
             / (REPLAY_SPEED * (contentionPercent == 0 ? 1 : 2));
     return new Load(
         live.allocations(),
-        grantClips(clips, replayKbps),
+        live.clipGrants(),
         live.kbps(),
+        capacityKbps,
+        replayShare * capacityKbps,
         topKbps / Math.max(1, radioKbps / controller.slowStartShare()),
         topKbps / Math.max(1, towerKbps),
         redundancy,
@@ -99,19 +91,6 @@ final class LoadPlanner {
         (1 - contentionPercent / 200.0)
             * Math.max(MIN_OPTIONAL_SHARE * (1 - neededShare), controller.budgetShare()),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
-  }
-
-  private static List<Grant> grantClips(List<Demand> clips, double replayKbps) {
-    List<Grant> grants = new ArrayList<>();
-    for (Demand clip : clips) {
-      int rendition = 0;
-      while (rendition < clip.renditionKbps().size() - 1
-          && clip.renditionKbps().get(rendition) > replayKbps) {
-        rendition++;
-      }
-      grants.add(new Grant(clip.id(), rendition, clip.renditionKbps().get(rendition)));
-    }
-    return grants;
   }
 
   /** Returns the bitrate of frames that the heads can transmit in all slots together. */

@@ -71,13 +71,15 @@ public final class RenditionRates {
     Directory.Entry stream = directory.findStream(streamId);
     return stream == null || rendition >= stream.format().getRenditionCount()
         ? 0
-        : getKbps(stream, rendition) / 1000;
+        : getKbps(stream, rendition) / 1000.0;
   }
 
-  double getKbps(Directory.Entry stream, int rendition) {
+  int getKbps(Directory.Entry stream, int rendition) {
     int nominalKbps = stream.format().renditionKbps().get(rendition);
     double measuredKbps = findMeter(stream, rendition).kbps;
-    return measuredKbps > NOMINAL_TOLERANCE * nominalKbps ? measuredKbps : nominalKbps;
+    return measuredKbps > NOMINAL_TOLERANCE * nominalKbps
+        ? (int) Math.ceil(measuredKbps)
+        : nominalKbps;
   }
 
   /** Returns whether the scene is so quiet that the stream takes under a quarter of its bitrate. */

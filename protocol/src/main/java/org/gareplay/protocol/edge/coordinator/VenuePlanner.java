@@ -105,7 +105,7 @@ final class VenuePlanner {
       Directory directory) {
     ZoneSchedule zone = previous == null ? createFirstSchedule(nowUs) : previous;
     Reception reception = new Reception(reports, zone.measuredFromUs());
-    List<Directory.Entry> relayed = listWatchedStreams(zone.blocks(), directory);
+    List<Directory.Entry> relayed = ZoneDemands.listWatchedStreams(zone.blocks(), directory);
     double lossLevel = getLossLevel(nowUs, zone, relayed, reception, reports);
     boolean quiet = relayed.stream().allMatch(rates::isQuiet);
     // Shedding starves the phones that heads do not reach, so it must not wait for their samples.
@@ -157,6 +157,7 @@ final class VenuePlanner {
     }
     boolean spatialReuse = ZoneSchedule.hasSpatialReuse(plan, blocks);
     delivery = replanned || !delivery.measured() ? Delivery.assumeDelivery(spatialReuse) : delivery;
+    ZoneDemands demands = ZoneDemands.sumDemands(blocks, reports, directory);
     // Without a measurement, losses count only while a new plan explains that. An outage does not.
     boolean measuring = nowUs - measuredFromUs < MEASURING_US;
     boolean reporting = measurable || (measuring && zone.controller().overloads().isStarted());
@@ -169,7 +170,7 @@ final class VenuePlanner {
                     delivery.getGoodputKbps(
                         LoadPlanner.getAirtimeKbps(plan, delivery, radio),
                         spatialReuse,
-                        listWatchedStreams(blocks, directory).stream()
+                        demands.streams().stream()
                             .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
                             .sum()),
                     reporting ? lossLevel : Double.NaN,
@@ -187,10 +188,8 @@ final class VenuePlanner {
         LoadPlanner.planLoad(
             measured,
             radio,
-            listWatchedStreams(blocks, directory),
-            ZoneDemands.listClips(reports),
+            demands,
             rates,
-            directory.playoutDelayMs(),
             getTowerKbps(measured, reports),
             reception.getFetchingShare());
     return new ZoneSchedule(
@@ -222,6 +221,8 @@ final class VenuePlanner {
         new Load(
             Collections.emptyList(),
             Collections.emptyList(),
+            0,
+            0,
             0,
             0,
             0,
@@ -312,17 +313,5 @@ final class VenuePlanner {
       }
     }
     return copyCount == 0 ? Double.POSITIVE_INFINITY : totalKbps / copyCount;
-  }
-
-  private static List<Directory.Entry> listWatchedStreams(
-      List<ZoneSchedule.Block> blocks, Directory directory) {
-    int mask =
-        blocks.stream()
-            .mapToInt(ZoneSchedule.Block::relayedMask)
-            .reduce(0, (first, second) -> first | second);
-    return directory.streams().stream()
-        .filter(
-            stream -> !stream.stopped() && (mask >> directory.getRank(stream.streamId()) & 1) != 0)
-        .collect(Collectors.toList());
   }
 }

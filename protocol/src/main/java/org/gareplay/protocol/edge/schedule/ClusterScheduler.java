@@ -120,6 +120,7 @@ public final class ClusterScheduler {
         leases.getSessions().size(),
         leases.getHeads().size(),
         live.getWatchedMask(),
+        live.getDemand().getViewerCounts(),
         links.getHearing(),
         (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
         (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps(regularHeadCount)),

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge.schedule;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.record.Directory;
@@ -13,10 +15,16 @@ final class StreamDemand {
   private int claimedMask;
   private long claimExpiresAtUs = Times.NEVER_US;
   private int watchedMask;
+  private List<Integer> viewerCounts = Collections.emptyList();
 
   /** Returns the streams that the cluster's own phones watch; bit {@code i} is rank {@code i}. */
   int getWatchedMask() {
     return watchedMask;
+  }
+
+  /** Returns the phones that watch each stream, by rank. */
+  List<Integer> getViewerCounts() {
+    return viewerCounts;
   }
 
   void addClaim(long nowUs, int mask) {
@@ -26,9 +34,13 @@ final class StreamDemand {
 
   void updateDemand(long nowUs, Directory directory, List<Session> sessions) {
     watchedMask = nowUs < claimExpiresAtUs ? claimedMask : 0;
+    viewerCounts = new ArrayList<>(Collections.nCopies(directory.streams().size(), 0));
     for (Session session : sessions) {
       int rank = directory.getRank(session.getStatus().streamId());
-      watchedMask |= rank < 0 ? 0 : 1 << rank;
+      if (rank >= 0) {
+        watchedMask |= 1 << rank;
+        viewerCounts.set(rank, viewerCounts.get(rank) + 1);
+      }
     }
   }
 }

@@ -63,8 +63,8 @@ class CoordinatorTest {
     List<BlockReport> listReports() {
       return List.of(
           new BlockReport(
-              id, 0, 10, headCount, 0, null, 100, 1000, 5, false, false, List.of(), List.of(),
-              List.of()));
+              id, 0, 10, headCount, 0, List.of(), null, 100, 1000, 5, false, false, List.of(),
+              List.of(), List.of()));
     }
 
     @Override

@@ -38,7 +38,7 @@ public final class SyntheticVenue implements EdgeHost {
   public IntUnaryOperator headCounts = block -> 5;
 
   private final RenditionRates rates = new RenditionRates();
-  final Directory directory =
+  Directory directory =
       new Directory(
           1,
           1,
@@ -52,6 +52,8 @@ public final class SyntheticVenue implements EdgeHost {
   BiPredicate<Integer, Integer> hearing;
 
   ToDoubleBiFunction<Integer, Integer> heardShare = (listener, sender) -> 1;
+
+  IntFunction<List<Integer>> viewerCounts = block -> List.of(PHONES_PER_BLOCK);
 
   IntFunction<List<Demand>> clips = block -> List.of();
 
@@ -160,7 +162,8 @@ public final class SyntheticVenue implements EdgeHost {
                     planTimesUs.getOrDefault(block, 0L),
                     samples.apply(block).size(),
                     headCounts.applyAsInt(block),
-                    1,
+                    (1 << directory.streams().size()) - 1,
+                    viewerCounts.apply(block),
                     hearing == null ? null : createHearingReport(block),
                     100,
                     towerKbps.applyAsInt(block),
