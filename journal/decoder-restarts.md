@@ -50,5 +50,5 @@ time: every picture that is presented before it has reached the old decoder whol
 A source that announces audio and sends none starts up to 0.5 s later. A change of audio decodes one group of pictures again, which takes up to 32 MiB;
 that pause was not measured. Where spliced audio overlaps, it keeps its samples and may trail the picture by up to 80 ms, as before.
 
-RTSP, RTP and live HLS remain with the decoder, because they are no single stream of bytes. `TrackMonitor` reconnects them after a change, and
-RTSP also reconnects once if its audio has no decoder. In MPEG-PS, a new stream id that no system header announces replaces the old one after 1 s.
+RTSP remains with the decoder, because it is no single stream of bytes. `TrackMonitor` reconnects it after a change, and
+it also reconnects once if its audio has no decoder. [Live HLS, RTP and unannounced tracks](live-track-changes.md) came later.

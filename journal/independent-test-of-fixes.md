@@ -23,11 +23,11 @@ Three real origins ran in network namespaces. Frames showed their number and car
 - **A file that continued in another container** lost all after the first, as did chained Ogg, and truncated ASF went unnoticed. ffprobe ignores the same bytes as ffmpeg, so the comparison of the two saw nothing. `ContainerLayout` now recognises any container's header between two elements.
 - **Zeros at the end of Matroska, or among the frames of AVI,** left no gap in the timestamps. A damaged file must now reach its declared duration.
 - **Zeros in MPEG-TS, and sound that took over the video's PID,** were lost without an error; see [recording-completeness.md](recording-completeness.md).
+- A live MPEG-TS source that gained AAC at a splice [lost its first 0.37 s of sound](live-track-changes.md).
 - `match restore` did not list `operator remove` among the commands to repeat.
 
 ## Open
 
-- A live MPEG-TS source that gained AAC at a splice lost its first 0.37 s of sound. Probably silence had been written before the first packet, which holds that much.
 - A slow radio with a still scene that becomes busy (120 phones at 6 Mbit/s) played 0.86 Mbit/s on 31 seeds, against 0.90 on 30 at da272c7e, with standard errors of 0.014 and 0.016. Three and four seeds had under 95 % moving video, before and after. The difference was not traced.
 
 ## Changed tests

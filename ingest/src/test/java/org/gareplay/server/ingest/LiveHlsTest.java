@@ -104,8 +104,13 @@ class LiveHlsTest {
             + TestVideos.H264);
     Files.writeString(
         directory.resolve("master.m3u8"),
-        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nsmall.m3u8\n"
-            + "#EXT-X-STREAM-INF:BANDWIDTH=2000\nlive.m3u8\n");
+        """
+        #EXTM3U
+        #EXT-X-STREAM-INF:BANDWIDTH=1000
+        small.m3u8
+        #EXT-X-STREAM-INF:BANDWIDTH=2000
+        live.m3u8
+        """);
 
     checkPlaylist("master.m3u8");
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -268,7 +269,7 @@ class TrackChangeTest {
         ByteBuffer packet = ByteBuffer.allocate(12 + payloadBytes);
         packet.putChar((char) 0x8021).putChar((char) (65_500 + index)).putInt(0).putInt(1);
         packet.put(bytes, index * payloadBytes, payloadBytes);
-        sender.send(packet.flip(), new InetSocketAddress("127.0.0.1", port));
+        sender.send(packet.flip(), new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         Pacer.sleepUntil(System.nanoTime() + 2_000_000);
       }
     }
