@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "stream",
     description = {
-      "List, rename, rank, stop, resume or remove live streams.",
+      "List, rename, rank, stop, resume or remove live streams, or set their floors.",
       "Prints each stream as one JSON line, most important first."
     })
 final class StreamCommand {
@@ -38,6 +38,18 @@ final class StreamCommand {
       @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
       throws IOException {
     sendRequest(api, "PUT", "streams/order", Map.of("names", names));
+  }
+
+  @Command(
+      name = "floor",
+      description = "Give a stream this bitrate wherever it is watched, before audiences count.")
+  void setFloor(
+      @Mixin OriginApiOptions api,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "KBPS", description = "In kbit/s; 0 removes the floor.") int kbps)
+      throws IOException {
+    sendRequest(
+        api, "PUT", "streams/" + Names.checkStreamName(name) + "/floor", Map.of("kbps", kbps));
   }
 
   @Command(

@@ -32,6 +32,7 @@ final class RouteRoles {
           "POST clips/{name}/unpin",
           "PUT streams/order",
           "PUT streams/{name}/title",
+          "PUT streams/{name}/floor",
           "POST streams/{name}/stop",
           "POST streams/{name}/resume");
 

@@ -26,6 +26,7 @@ public final class StreamRoutes {
       int streamId,
       boolean stopped,
       boolean ended,
+      int floorKbps,
       long durationMs,
       int segmentCount,
       List<MatchState.FormatPeriod> formats,
@@ -42,6 +43,8 @@ public final class StreamRoutes {
 
   record OrderRequest(@Nullable List<@Nullable String> names) {}
 
+  record FloorRequest(@Nullable Integer kbps) {}
+
   private final OriginReplica replica;
   private final SegmentReader downloads;
 
@@ -53,6 +56,7 @@ public final class StreamRoutes {
   public void addRoutes(ApiRouter router) {
     router.addFanRoute("GET streams", this::listStreams);
     router.addOperatorRoute("PUT streams/order", this::rankStreams);
+    router.addOperatorRoute("PUT streams/{name}/floor", this::setFloor);
     router.addOperatorRoute(
         "PUT streams/{name}/title",
         context ->
@@ -96,6 +100,7 @@ public final class StreamRoutes {
                     entry.streamId(),
                     entry.stopped(),
                     entry.ended(),
+                    entry.floorKbps(),
                     match.getDurationMs(entry.streamId()),
                     match.getSegmentCount(entry.streamId()),
                     match.listFormats(entry.streamId()),
@@ -112,6 +117,11 @@ public final class StreamRoutes {
             .map(name -> Objects.requireNonNullElse(name, ""))
             .toList();
     changeStreams(context, new Command.RankStreams(names));
+  }
+
+  private void setFloor(Context context) throws IOException {
+    int kbps = Requests.requireField(Requests.readJson(context, FloorRequest.class).kbps(), "kbps");
+    changeStreams(context, new Command.SetStreamFloor(context.pathParam("name"), kbps));
   }
 
   private void changeStreams(Context context, Command command) {

@@ -63,6 +63,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Streams"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/floor:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      x-role: editor
+      operationId: setStreamFloor
+      summary: Set the bitrate that the stream gets wherever it is watched, before audiences count.
+      description: >-
+        The floor selects the lowest rendition that has at least this bitrate, or else the top one.
+        It applies once every watched stream has its lowest rendition, by rank, as far as a zone's capacity allows.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [kbps]
+              properties:
+                kbps: {type: integer, minimum: 0, maximum: 65535, description: 0 removes the floor.}
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/streams/{name}/preview:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
@@ -711,6 +733,7 @@ components:
         segment_ms: {type: integer}
         gop_ms: {type: integer}
         rendition_kbps: {type: array, items: {type: integer}}
+        floor_kbps: {type: integer, description: 0 without a floor.}
         formats:
           type: array
           description: Where each format of the saved video starts. A cut or a preview lies within one.

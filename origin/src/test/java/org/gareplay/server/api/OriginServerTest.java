@@ -302,6 +302,17 @@ class OriginServerTest {
         .contains("late");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1600", "0"})
+  void shouldSetFloorOfStream(int kbps) throws Exception {
+    origins.requestJson(1, origins.adminToken, "PUT streams/live/floor", "{'kbps':" + kbps + "}");
+
+    assertThat(origins.requestAsOperator(2, "GET streams").path("streams"))
+        .filteredOn(stream -> stream.path("name").asText().equals("live"))
+        .map(stream -> stream.path("floor_kbps").asInt(-1))
+        .containsExactly(kbps);
+  }
+
   @Test
   void shouldRankStopAndRemoveStreams() throws Exception {
     origins.publishRecording(
@@ -347,6 +358,10 @@ class OriginServerTest {
       admin | POST uploads?title=a%0Ab    | `` | 400 | control characters
       admin | POST clips                  | `` | 400 | one JSON object
       admin | PUT streams/order | {"names":[null]} | 400 | stream name
+      admin | PUT streams/live/floor | {"kbps":65536} | 400 | expected 0 to 65535
+      admin | PUT streams/live/floor | {}             | 400 | "kbps" is required
+      admin | PUT streams/none/floor | {"kbps":800}   | 404 | none
+      fan   | PUT streams/live/floor | {"kbps":800}   | 403 | admin token
       fan   | POST clips | {"stream":"live","last_seconds":10,"title":"a"} | 403 | admin token
       admin | POST clips | {"stream":"live","last_seconds":65}             | 400 | last_seconds
       admin | POST clips | {"stream":"live","first":4,"last":6}            | 404 | its latest is 5

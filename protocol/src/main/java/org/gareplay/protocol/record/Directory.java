@@ -29,6 +29,7 @@ public record Directory(
   public static final int MAX_STREAM_COUNT = 16;
   public static final int MAX_NAME_BYTES = 48;
   public static final int MAX_TITLE_BYTES = 48;
+  public static final int MAX_FLOOR_KBPS = 0xffff;
 
   /** The names that the origin gives fans' cameras. The group is the first transcoding replica. */
   public static final Pattern FAN_CAMERA_NAME = Pattern.compile("fan-([0-2])[0-9a-f]{10}");
@@ -41,6 +42,8 @@ public record Directory(
   /** Distinguishes the optional {@code stoppedIds} from the fields of later versions. */
   private static final int STOPPED_IDS_TAG = 1;
 
+  private static final int FLOORS_TAG = 2;
+
   /** What a node assumes until it has received a directory. */
   public static final Directory EMPTY = new Directory(-1, 0, 2000, Collections.emptyList());
 
@@ -52,6 +55,7 @@ public record Directory(
    * @param format the format of the stream's next segments; a restarted camera may change it
    * @param title what fans see; an empty one becomes {@code name}
    * @param ended whether its camera has finished or gone. Its replays stay, and video may return.
+   * @param floorKbps the bitrate that it gets wherever it is watched, before audiences count; or 0
    */
   public record Entry(
       int streamId,
@@ -59,9 +63,20 @@ public record Directory(
       boolean stopped,
       StreamFormat format,
       String title,
-      boolean ended) {
+      boolean ended,
+      int floorKbps) {
     public Entry {
       title = title.isEmpty() ? name : title;
+    }
+
+    public Entry(
+        int streamId,
+        String name,
+        boolean stopped,
+        StreamFormat format,
+        String title,
+        boolean ended) {
+      this(streamId, name, stopped, format, title, ended, 0);
     }
 
     public Entry(int streamId, String name, boolean stopped, StreamFormat format) {
@@ -78,19 +93,23 @@ public record Directory(
     }
 
     public Entry withStopped(boolean newStopped) {
-      return new Entry(streamId, name, newStopped, format, title, ended);
+      return new Entry(streamId, name, newStopped, format, title, ended, floorKbps);
     }
 
     public Entry withFormat(StreamFormat newFormat) {
-      return new Entry(streamId, name, stopped, newFormat, title, ended);
+      return new Entry(streamId, name, stopped, newFormat, title, ended, floorKbps);
     }
 
     public Entry withTitle(String newTitle) {
-      return new Entry(streamId, name, stopped, format, newTitle, ended);
+      return new Entry(streamId, name, stopped, format, newTitle, ended, floorKbps);
     }
 
     public Entry withEnded(boolean newEnded) {
-      return new Entry(streamId, name, stopped, format, title, newEnded);
+      return new Entry(streamId, name, stopped, format, title, newEnded, floorKbps);
+    }
+
+    public Entry withFloor(int newFloorKbps) {
+      return new Entry(streamId, name, stopped, format, title, ended, newFloorKbps);
     }
   }
 
@@ -143,11 +162,22 @@ public record Directory(
         streams.set(rank, streams.get(rank).withTitle(reader.readString()).withEnded(ended));
       }
     }
-    if (reader.getRemaining() == 0 || reader.readUint8() != STOPPED_IDS_TAG) {
-      return new Directory(version, matchId, playoutDelayMs, streams);
+    List<Integer> stoppedIds = Collections.emptyList();
+    int removedId = 0;
+    int tag = readTag(reader);
+    if (tag == STOPPED_IDS_TAG) {
+      stoppedIds = reader.readList(SignedRecord.MAX_BYTES, WireReader::readInt32);
+      removedId = reader.readInt32();
+      tag = readTag(reader);
     }
-    List<Integer> stoppedIds = reader.readList(SignedRecord.MAX_BYTES, WireReader::readInt32);
-    return new Directory(version, matchId, playoutDelayMs, streams, stoppedIds, reader.readInt32());
+    if (tag == FLOORS_TAG) {
+      streams.replaceAll(entry -> entry.withFloor(reader.readUint16()));
+    }
+    return new Directory(version, matchId, playoutDelayMs, streams, stoppedIds, removedId);
+  }
+
+  private static int readTag(WireReader reader) {
+    return reader.getRemaining() == 0 ? 0 : reader.readUint8();
   }
 
   @Override
@@ -170,9 +200,14 @@ public record Directory(
     }
     writer.writeInt16(endedMask);
     streams.forEach(entry -> writer.writeString(entry.title.equals(entry.name) ? "" : entry.title));
+    boolean floored = streams.stream().anyMatch(entry -> entry.floorKbps > 0);
     if (!stoppedIds.isEmpty() || removedId != 0) {
       writer.writeInt8(STOPPED_IDS_TAG);
       writer.writeList(stoppedIds, WireWriter::writeInt32).writeInt32(removedId);
+    }
+    if (floored) {
+      writer.writeInt8(FLOORS_TAG);
+      streams.forEach(entry -> writer.writeInt16(entry.floorKbps));
     }
   }
 }

@@ -75,6 +75,18 @@ class SignedRecordTest {
             "23",
             "0000000000000001 000007d0 0001 0000004d 02c3a9 01" + formatHex + "0001 0154"),
         arguments(
+            new Directory(
+                1,
+                MATCH_ID,
+                2000,
+                List.of(new Directory.Entry(77, "a", false, format).withFloor(1600)),
+                List.of(9),
+                0),
+            "23",
+            "0000000000000001 000007d0 0001 0000004d 0161 00"
+                + formatHex
+                + "0000 00 01 0001 00000009 00000000 02 0640"),
+        arguments(
             new ClipEntry(
                 MATCH_ID,
                 2,

@@ -82,6 +82,7 @@ public sealed interface Command {
       case 43 -> new RemoveAccount(in.readString());
       case 44 -> new MergeAccounts(in.readList(MergeAccounts.MAX_COUNT, Account::readFrom));
       case 45 -> new ConfirmAccount(in.readString());
+      case 50 -> new SetStreamFloor(in.readString(), in.readUint16());
       default -> throw new UnknownTypeException("command", typeCode);
     };
   }
@@ -259,6 +260,22 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(15).writeString(stream).writeString(title);
+    }
+  }
+
+  /** Sets {@link Directory.Entry#floorKbps}. */
+  record SetStreamFloor(String stream, int kbps) implements Command {
+    public SetStreamFloor {
+      Names.checkStreamName(stream);
+      if (kbps < 0 || kbps > Directory.MAX_FLOOR_KBPS) {
+        throw new IllegalArgumentException(
+            "kbps is " + kbps + ", expected 0 to " + Directory.MAX_FLOOR_KBPS);
+      }
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(50).writeString(stream).writeInt16(kbps);
     }
   }
 

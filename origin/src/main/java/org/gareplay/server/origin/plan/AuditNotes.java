@@ -32,6 +32,8 @@ public final class AuditNotes {
       return new AuditNote(name, getClipAction(command, clip), clip.name(), clip.title());
     } else if (command instanceof Command.SetStreamTitle retitle) {
       return new AuditNote(name, "rename_stream", retitle.stream(), retitle.title());
+    } else if (command instanceof Command.SetStreamFloor floor) {
+      return new AuditNote(name, "set_stream_floor", floor.stream(), floor.kbps() + " kbit/s");
     } else if (command instanceof Command.SetStreamStopped stop) {
       return new AuditNote(
           name, stop.stopped() ? "stop_stream" : "resume_stream", stop.stream(), "");

@@ -65,6 +65,8 @@ public final class StreamPlanner {
     SignedRecord record;
     if (command instanceof Command.SetStreamStopped stop) {
       record = stopStream(stop);
+    } else if (command instanceof Command.SetStreamFloor floor) {
+      record = replaceStream(getListedStream(floor.stream()).withFloor(floor.kbps()));
     } else {
       record = rankStreams((Command.RankStreams) command);
     }
@@ -101,11 +103,12 @@ public final class StreamPlanner {
     return signDirectory(state.getDirectory().matchId(), copyStreams(), stoppedIds, 0);
   }
 
+  private Directory.Entry getListedStream(String name) {
+    return MatchState.requireStream(name, state.getDirectory().findStream(name));
+  }
+
   private SignedRecord rankStreams(Command.RankStreams command) {
-    List<Directory.Entry> ranked =
-        command.streams().stream()
-            .map(name -> MatchState.requireStream(name, state.getDirectory().findStream(name)))
-            .toList();
+    List<Directory.Entry> ranked = command.streams().stream().map(this::getListedStream).toList();
     List<Directory.Entry> streams = copyStreams();
     streams.removeAll(ranked);
     streams.addAll(0, ranked);

@@ -77,7 +77,7 @@ final class StreamAllocator {
             .mapToObj(rendition -> rates.getKbps(stream, rendition))
             .collect(Collectors.toList()),
         audience,
-        1);
+        Math.max(1, stream.floorKbps()));
   }
 
   private static Result createResult(List<Demand> demands, int cameraCount, int[] renditions) {

@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,17 @@ class StreamAllocatorTest {
 
     assertThat(listRenditions(venue, 0)).containsExactly(2, 2, 0);
     assertThat(listRenditions(venue, 1)).containsExactly(0, 2, 2);
+  }
+
+  @Test
+  void shouldGiveCameraItsFloorWhateverTheAudience() {
+    SyntheticVenue venue = createVenue();
+    List<Directory.Entry> streams = new ArrayList<>(venue.directory.streams());
+    streams.set(0, streams.get(0).withFloor(2000));
+    venue.directory = new Directory(2, 1, 2000, streams);
+    venue.runFor(SECOND_US / 5);
+
+    assertThat(listRenditions(venue, 0)).startsWith(1);
   }
 
   @Test
