@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -83,6 +84,9 @@ public interface Driver {
 
   /** Tries once to cut a clip. The harness repeats the call until the clip is published. */
   void cutClip(String name, String stream, int first, int last);
+
+  /** Tries once to move these streams to the top of the directory, in this order. */
+  void rankStreams(List<String> names);
 
   /** Tries once to upload a clip; repeated like {@link #cutClip}. */
   void uploadClip(SyntheticClip clip);

@@ -33,6 +33,7 @@ final class Publications {
 
   private final RunContext context;
   private final Map<String, CameraFeed> cameras;
+  private final StreamRanker ranker;
   private final Map<Integer, String> streamNames = new HashMap<>();
   private final Set<SegmentId> publishedSegments = new HashSet<>();
   private final Map<Long, LiveSegment> segmentsByGenerationId = new HashMap<>();
@@ -44,6 +45,7 @@ final class Publications {
   Publications(RunContext context, Map<String, CameraFeed> cameras) {
     this.context = context;
     this.cameras = cameras;
+    ranker = new StreamRanker(context);
     for (ClipSettings clip : context.scenario.clips()) {
       unpublishedClips.put(clip.name(), clip);
       if (clip.from() == null) {
@@ -57,6 +59,7 @@ final class Publications {
   void onPublished(long timeUs, SignedRecord record) {
     if (record.getBody() instanceof Directory directory) {
       directory.streams().forEach(entry -> streamNames.put(entry.streamId(), entry.name()));
+      ranker.onDirectory(directory);
     } else if (record.getBody() instanceof Manifest manifest) {
       String stream = streamNames.get(manifest.segment().streamId());
       if (stream != null) {

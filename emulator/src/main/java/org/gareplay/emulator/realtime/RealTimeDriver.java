@@ -2,6 +2,7 @@ package org.gareplay.emulator.realtime;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -230,6 +231,11 @@ final class RealTimeDriver implements Driver {
   @Override
   public void cutClip(String name, String stream, int first, int last) {
     sendToLeader(new Message.CutClip(name, stream, first, last));
+  }
+
+  @Override
+  public void rankStreams(List<String> names) {
+    sendToLeader(new Message.RankStreams(names));
   }
 
   @Override

@@ -55,7 +55,7 @@ final class ContentParser {
 
   private static StreamSettings readStream(JsonField stream, Set<String> names, Path directory) {
     stream.rejectUnknownKeys(
-        "name mbps size_factor key_share ingest audience offset_s file " + ENCODING_KEYS);
+        "name mbps size_factor key_share ingest audience rank offset_s file " + ENCODING_KEYS);
     double mbps = stream.getMember("mbps", 4).getDouble(MIN_MBPS, MAX_PEAK_MBPS);
     StreamSettings settings =
         new StreamSettings(
@@ -65,6 +65,7 @@ final class ContentParser {
             Fields.readRange(stream.getMember("key_share", 0.15), 0.001, 1),
             stream.getMember("ingest", "progressive").getEnum(StreamSettings.Ingest.class),
             Fields.readShare(stream.getMember("audience", 1)),
+            stream.getMember("rank", 0).getInt(0, Directory.MAX_STREAM_COUNT),
             Fields.readTimeS(stream.getMember("offset_s", 0)),
             stream.getMember("file").readOptional(file -> readFilePath(file, directory)),
             readEncoding(stream, mbps, Encoding.DEFAULT));

@@ -33,7 +33,7 @@ final class EventParser {
       Pattern.compile("(radio|tower|phones|streams\\.\\d+)\\..+|origin\\.fsync_ms");
   private static final Pattern FIXED_PATH =
       Pattern.compile(
-          "tower\\.(sectors|edges_per_sector|downloader_limit)|streams\\.\\d+\\.(name|audience|offset_s|file|segment_ms|gop_ms|renditions_mbps.*)");
+          "tower\\.(sectors|edges_per_sector|downloader_limit)|streams\\.\\d+\\.(name|audience|rank|offset_s|file|segment_ms|gop_ms|renditions_mbps.*)");
 
   private enum Kind {
     CRASH("wipe recover disk_age_s"),

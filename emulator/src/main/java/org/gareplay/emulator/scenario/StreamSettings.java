@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param sizeFactor multiplies the nominal size; drawn per group of pictures
  * @param keyShare the key frame's share of its group of pictures; drawn per group
  * @param audience the share of phones that start on this stream
+ * @param rank its position in the operator's order, from 1; at 0 it follows the ranked streams
  * @param file the absolute path of a video, or null for random bytes
  */
 public record StreamSettings(
@@ -19,6 +20,7 @@ public record StreamSettings(
     Range keyShare,
     Ingest ingest,
     double audience,
+    int rank,
     double offsetS,
     @Nullable Path file,
     Encoding encoding) {

@@ -230,6 +230,12 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   }
 
   @Override
+  public void rankStreams(List<String> names) {
+    Command command = new Command.RankStreams(names);
+    submitToLeader((origin, nowUs) -> origin.submitCommand(nowUs, command, result -> {}));
+  }
+
+  @Override
   public void uploadClip(SyntheticClip clip) {
     Upload upload = clip.createUpload();
     submitToLeader((origin, nowUs) -> origin.uploadClip(nowUs, upload, result -> {}));

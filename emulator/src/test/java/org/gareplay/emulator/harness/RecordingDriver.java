@@ -133,6 +133,11 @@ final class RecordingDriver implements Driver {
   }
 
   @Override
+  public void rankStreams(List<String> names) {
+    lifecycleCalls.add("rank streams " + names);
+  }
+
+  @Override
   public void uploadClip(SyntheticClip clip) {
     lifecycleCalls.add("upload clip " + clip.settings().name());
   }

@@ -96,6 +96,7 @@ class ScenarioParserTest {
                 StreamSettings.Ingest.PROGRESSIVE,
                 1,
                 0,
+                0,
                 null,
                 Encoding.DEFAULT));
     assertThat(scenario.getSegmentCount(scenario.streams().get(0))).isEqualTo(28);

@@ -132,6 +132,25 @@ class RenditionSimulationTest extends SimulationFixture {
         .containsOnly(0);
   }
 
+  /** The channel has room for only one of two equally watched streams. */
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second"})
+  void shouldShedTheStreamThatTheScenarioRanksLower(String topName) throws IOException {
+    Report report =
+        runScenario(
+            readScenario(
+                "cluster",
+                "layout.0.phones=12",
+                "radio.max_rate_mbps=6",
+                "duration_s=20",
+                "streams=[{'name':'first','mbps':2.2,'audience':0.5},"
+                    + "{'name':'second','mbps':2.2,'audience':0.5,'offset_s':1}]",
+                "streams." + (topName.equals("first") ? 0 : 1) + ".rank=1"));
+
+    assertThat(report.json().at("/stream_full_shares/" + topName).asDouble()).isGreaterThan(0.9);
+    assertAtMost(report, "worst_stream_full_share", 0.6);
+  }
+
   /** A ring with spatial reuse, in which two blocks of three are empty. */
   @Test
   void shouldFillTheSlotsOfEmptyBlocks() throws IOException {

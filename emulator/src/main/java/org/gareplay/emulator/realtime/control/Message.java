@@ -141,6 +141,9 @@ public sealed interface Message {
   /** To the origin's leader. */
   record CutClip(String name, String stream, int first, int last) implements Message {}
 
+  /** To the origin's leader. */
+  record RankStreams(List<String> names) implements Message {}
+
   /** To the origin's leader, which ignores it unless each earlier attempt there has failed. */
   record UploadClip(SyntheticClip clip) implements Message {}
 }

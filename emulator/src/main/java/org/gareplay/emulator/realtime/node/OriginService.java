@@ -66,6 +66,8 @@ final class OriginService implements NodeService {
           .submitCommand(
               new Command.CutClip(
                   clip.name(), clip.name(), clip.stream(), clip.first(), clip.last()));
+    } else if (message instanceof Message.RankStreams rank) {
+      server.getReplica().submitCommand(new Command.RankStreams(rank.names()));
     } else if (message instanceof Message.UploadClip upload) {
       uploads.compute(
           upload.clip(),
