@@ -43,6 +43,9 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(page.locator("#tower-capacity")).hasText("Busiest sector: 8 % of 4.0 Gbit/s");
     assertThat(page.locator("#unicast-load")).containsText("160.0 Gbit/s");
     assertThat(page.locator("#full-share")).hasText("94 %");
+    assertThat(page.locator("#capacity-total")).hasText("5.0 Mbit/s");
+    assertThat(page.locator("#capacity-legend span"))
+        .hasText(new String[] {"live 3.2", "Replays 1.6", "Free 0.2"});
     assertThat(page.locator("#seat-map .key_only")).hasCount(24);
     assertThat(page.locator("#seat-map .head-mark")).hasCount(5 * BLOCK_COUNT);
     assertThat(page.url()).doesNotContain("token");

@@ -86,7 +86,9 @@ final class ScriptedEdge implements AutoCloseable {
               1.6,
               overloaded ? 1.3 : 0.7,
               towerDemand,
-              overloaded ? Map.of(Outcome.KEY_ONLY, 100.0) : viewerCounts));
+              overloaded ? Map.of(Outcome.KEY_ONLY, 100.0) : viewerCounts,
+              new EdgeStatus.ZoneCapacity(
+                  overloaded ? 5 : 10, Map.of("live", 3.2), overloaded ? 1.6 : 0)));
     }
     EdgeStatus status =
         new EdgeStatus(
@@ -101,7 +103,8 @@ final class ScriptedEdge implements AutoCloseable {
     for (int block = 0; block < Math.max(1, blockCount); block++) {
       int phoneCount = block == 0 ? earlierPhoneCount : 0;
       earlierClusters.add(
-          new EdgeStatus.Cluster(block, phoneCount, List.of(), 18, 1.6, 0, towerDemand, Map.of()));
+          new EdgeStatus.Cluster(
+              block, phoneCount, List.of(), 18, 1.6, 0, towerDemand, Map.of(), null));
     }
     for (int index = 0; index < sampleCount; index++) {
       window.addSample(0, new EdgeStatus(0, 0, 0, List.of(), earlierClusters, Map.of()));

@@ -1,8 +1,10 @@
 package org.gareplay.server.dashboard;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.server.edge.EdgeReport;
 import org.gareplay.server.edge.Playback;
 import org.gareplay.server.edge.RecentActivity;
@@ -30,6 +32,7 @@ final class DashboardModel {
    * What the page draws.
    *
    * @param startedAtMs when the dashboard's process read its venue file
+   * @param capacity that of the zone with the highest airtime demand, if an edge reports one
    */
   record State(
       long startedAtMs,
@@ -38,6 +41,7 @@ final class DashboardModel {
       List<EdgeView> edges,
       List<RecentActivity.Block> blocks,
       List<Sample> samples,
+      EdgeStatus.@Nullable ZoneCapacity capacity,
       EmulatedVenue.@Nullable Snapshot emulation) {}
 
   private final long startedAtMs;
@@ -68,7 +72,22 @@ final class DashboardModel {
     }
     List<EdgeView> edges = status.edges().stream().map(DashboardModel::describeEdge).toList();
     return new State(
-        startedAtMs, health, status.origins(), edges, blocks, List.copyOf(samples), emulation);
+        startedAtMs,
+        health,
+        status.origins(),
+        edges,
+        blocks,
+        List.copyOf(samples),
+        findBusiestCapacity(reports),
+        emulation);
+  }
+
+  private static EdgeStatus.@Nullable ZoneCapacity findBusiestCapacity(List<EdgeReport> reports) {
+    return reports.stream()
+        .flatMap(report -> report.status().clusters().stream())
+        .max(Comparator.comparingDouble(EdgeStatus.Cluster::airtimeDemand))
+        .map(EdgeStatus.Cluster::capacity)
+        .orElse(null);
   }
 
   private static EdgeView describeEdge(DeploymentStatus.Node<EdgeReport> edge) {

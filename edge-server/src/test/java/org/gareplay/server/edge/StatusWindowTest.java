@@ -149,7 +149,8 @@ class StatusWindowTest {
 
   private static EdgeStatus createBlockStatus(double airtimeDemand, double towerDemand) {
     var block =
-        new EdgeStatus.Cluster(0, 24, List.of(), 18, 1.6, airtimeDemand, towerDemand, Map.of());
+        new EdgeStatus.Cluster(
+            0, 24, List.of(), 18, 1.6, airtimeDemand, towerDemand, Map.of(), null);
     return new EdgeStatus(0, 0, 24, List.of(), List.of(block), Map.of());
   }
 

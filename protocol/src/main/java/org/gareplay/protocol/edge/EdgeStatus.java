@@ -57,6 +57,7 @@ public record EdgeStatus(
    *     carries; above 1, the channel lowers the quality
    * @param towerDemand the same bitrate over what the tower can supply to the heads
    * @param viewerCounts the phones by their recently reported outcomes; each phone adds 1 in total
+   * @param capacity null while the edge has no schedule
    */
   public record Cluster(
       int block,
@@ -66,5 +67,15 @@ public record EdgeStatus(
       double redundancy,
       double airtimeDemand,
       double towerDemand,
-      Map<Outcome, Double> viewerCounts) {}
+      Map<Outcome, Double> viewerCounts,
+      @Nullable ZoneCapacity capacity) {}
+
+  /**
+   * How a cluster's zone divides its capacity.
+   *
+   * @param mbps the bitrate that the radio and the tower allow all video together
+   * @param cameraMbps by stream name, in rank order, the bitrate of each relayed rendition
+   * @param replayMbps the bitrate of pushed clips, and that reserved for other saved video
+   */
+  public record ZoneCapacity(double mbps, Map<String, Double> cameraMbps, double replayMbps) {}
 }

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
@@ -24,6 +25,14 @@ class EdgeStatusTest {
     EdgeStatus.Cluster cluster = streamVideo(new RadioProfile(20, Rate.findAtMost(6), 15), 100);
     assertThat(cluster.airtimeDemand()).isGreaterThan(1);
     assertThat(cluster.towerDemand()).isBetween(0.01, 1.0);
+  }
+
+  @Test
+  void shouldReportTheCapacityAndWhatEachCameraTakes() {
+    EdgeStatus.Cluster cluster = streamVideo(TestNetwork.RADIO, 100);
+    assertThat(cluster.capacity().cameraMbps()).containsOnlyKeys("live");
+    assertThat(cluster.capacity().cameraMbps().get("live")).isBetween(6.0, 6.1);
+    assertThat(6 / cluster.capacity().mbps()).isCloseTo(cluster.airtimeDemand(), within(0.05));
   }
 
   private EdgeStatus.Cluster streamVideo(RadioProfile radio, double sectorMbps) {

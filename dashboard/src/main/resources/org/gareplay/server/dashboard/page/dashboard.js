@@ -1,4 +1,5 @@
 import { UnauthorizedError, deleteToken, fetchJson, hasToken, sendRequest, storeToken } from './api.js';
+import { drawCapacity } from './capacity.js';
 import { createCharts } from './charts.js';
 import { renderGuarded } from './click-guard.js';
 import { updatePendingClips, updatePublishedClips } from './clips.js';
@@ -113,6 +114,7 @@ function showState(state) {
   showServers(state);
   drawCharts ??= createCharts(state.emulation !== null);
   drawCharts(state.samples);
+  drawCapacity(state.capacity);
   if (state.emulation) showEmulation(state.emulation);
   else drawBlocks(venue.blocks, state.blocks);
   const outages = [...(state.emulation?.failures ?? []), ...state.health.outages];

@@ -55,6 +55,7 @@ public final class Cluster {
         load == null ? 0 : load.redundancy(),
         load == null ? 0 : load.airtimeDemand(),
         load == null ? 0 : load.towerDemand(),
-        viewerCounts);
+        viewerCounts,
+        scheduler.describeCapacity());
   }
 }

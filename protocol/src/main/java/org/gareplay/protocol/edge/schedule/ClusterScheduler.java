@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.RemoteSupply;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
@@ -102,6 +103,11 @@ public final class ClusterScheduler {
   /** Returns the load of the cluster's zone, or null while the edge has no schedule. */
   public @Nullable Load getLoad() {
     return part == null ? null : part.zone().load();
+  }
+
+  /** Returns null while the edge has no schedule. */
+  public EdgeStatus.@Nullable ZoneCapacity describeCapacity() {
+    return part == null ? null : sector.describeCapacity(part.zone().load());
   }
 
   DeliveryLedger getLedger() {

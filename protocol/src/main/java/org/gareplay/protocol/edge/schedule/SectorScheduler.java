@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,10 +17,14 @@ import java.util.stream.Collectors;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.catalogue.RenditionSelector;
+import org.gareplay.protocol.edge.coordinator.Allocation;
 import org.gareplay.protocol.edge.coordinator.BlockReport;
 import org.gareplay.protocol.edge.coordinator.Coordinator;
+import org.gareplay.protocol.edge.coordinator.Grant;
+import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.coordinator.RenditionRates;
 import org.gareplay.protocol.edge.coordinator.VenueSchedule;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
@@ -260,6 +265,18 @@ public final class SectorScheduler implements RenditionSelector {
           .values()
           .forEach(cluster -> cluster.onLiveGeneration(nowUs, entry.info, liveWindow));
     }
+  }
+
+  EdgeStatus.ZoneCapacity describeCapacity(Load load) {
+    Map<String, Double> cameraMbps = new LinkedHashMap<>();
+    for (Allocation allocation : load.allocations()) {
+      Directory.Entry stream = catalogue.getDirectory().findStream(allocation.streamId());
+      if (stream != null) {
+        cameraMbps.put(stream.name(), getMbps(stream.streamId(), allocation.rendition()));
+      }
+    }
+    double replayKbps = load.savedKbps() + load.clipGrants().stream().mapToInt(Grant::kbps).sum();
+    return new EdgeStatus.ZoneCapacity(load.capacityKbps() / 1000, cameraMbps, replayKbps / 1000);
   }
 
   double getMbps(int streamId, int rendition) {
