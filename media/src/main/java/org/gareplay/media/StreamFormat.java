@@ -55,6 +55,15 @@ public record StreamFormat(int segmentMs, int gopMs, List<Integer> renditionKbps
     return renditionKbps.size();
   }
 
+  /** Returns the best rendition of at most {@code maxKbps}, or else the lowest. */
+  public int findRenditionWithin(double maxKbps) {
+    int rendition = 0;
+    while (rendition < getRenditionCount() - 1 && renditionKbps.get(rendition) > maxKbps) {
+      rendition++;
+    }
+    return rendition;
+  }
+
   public int getSegmentsPerGop() {
     return gopMs / segmentMs;
   }

@@ -162,6 +162,22 @@ public final class SegmentFetcher {
     return ladder.getBudget().isClosed();
   }
 
+  /** Returns whether the phone reaches an edge, and that has not left it late. */
+  public boolean isTowerUsable() {
+    return direct.isAvailable() && !late;
+  }
+
+  /**
+   * Returns whether what a clip lacks comes from the edge. Heads would spend a whole zone's airtime
+   * on one phone's gaps, which only a roomy channel can spare.
+   */
+  public boolean isClipFromTower(boolean gapsOnly) {
+    return isChannelFull()
+        || (gapsOnly
+            && isTowerUsable()
+            && ladder.getBudget().getSpareShare() < Ladder.MIN_MEMBER_SHARE);
+  }
+
   /** Returns whether the segments arrive more slowly than they play. */
   public boolean isLate() {
     return late;
@@ -188,19 +204,24 @@ public final class SegmentFetcher {
    *
    * @param forClip whether a viewer waits for them; recovery spares the tower while it is on
    *     schedule
+   * @param fromTower whether the edge is asked instead of the heads
    * @param tail the last missed segments beyond {@code neededSegments}, which heads would send last
    * @param backlogMs the duration of all missed segments
    */
   public void fetchSegments(
-      List<SegmentId> neededSegments, boolean forClip, List<SegmentId> tail, int backlogMs) {
+      List<SegmentId> neededSegments,
+      boolean forClip,
+      boolean fromTower,
+      List<SegmentId> tail,
+      int backlogMs) {
     updateSchedule();
     startedAtUs = segments.isEmpty() ? timer.getNowUs() : startedAtUs;
     segments = neededSegments;
     List<SegmentState> known = activateSegments(segments);
-    askHeads(known);
+    askHeads(known, fromTower);
     long elapsedUs = timer.getNowUs() - startedAtUs;
     boolean slow =
-        isChannelFull() || late || (!forClip && elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US);
+        fromTower || late || (!forClip && elapsedUs + 1000L * backlogMs > RECOVERY_TARGET_US);
     radioLimited =
         slow
             && !forClip
@@ -220,7 +241,8 @@ public final class SegmentFetcher {
     } else if (slow || (forClip && elapsedUs > ladder.getMaxWaitUs() / 2)) {
       // Heads get one step to begin a clip; then the edge fills what they pass over or keep
       // waiting.
-      direct.needSavedSegments(listUnservedSegments(known, forClip).iterator());
+      direct.needSavedSegments(
+          (forClip && fromTower ? known : listUnservedSegments(known, forClip)).iterator());
     }
   }
 
@@ -243,10 +265,10 @@ public final class SegmentFetcher {
     return known;
   }
 
-  private void askHeads(List<SegmentState> known) {
+  private void askHeads(List<SegmentState> known, boolean fromTower) {
     // One frame renews the whole list, whose second half can wait for it.
     int dueCount =
-        isChannelFull() && !late
+        fromTower && !late
             ? 0
             : listUnrequestedParts(
                     known.subList(0, Math.min(known.size(), known.size() / 2 + 1)), RENEWAL_US)

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentState;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Predicts whether a clip can play without a stall. See journal/replay-start.md. */
@@ -23,6 +24,9 @@ final class ClipStartRule {
   /** The share of a segment that those rounds supply. */
   private static final double REPAIRED_SHARE = 0.03;
 
+  /** 1 Mbit/s, which the slowest supported downlink carries. */
+  private static final double GAP_SYMBOLS_PER_US = 1.0 / (8 * GenerationInfo.CODED_BYTES_PER_FRAME);
+
   private ClipStartRule() {}
 
   /**
@@ -30,17 +34,24 @@ final class ClipStartRule {
    *
    * @param segments the clip's segments in order; null where the manifest is unknown
    * @param channelFull whether only the edge completes what the heads' frames leave missing
+   * @param gapsOnly whether the phone holds most of each group of pictures, and can ask the edge
    */
   static boolean canStart(
-      long nowUs, List<@Nullable SegmentState> segments, int segmentMs, boolean channelFull) {
+      long nowUs,
+      List<@Nullable SegmentState> segments,
+      int segmentMs,
+      boolean channelFull,
+      boolean gapsOnly) {
     SegmentState first = segments.get(0);
     if (first == null || !first.isComplete(false)) {
       return false;
     }
     long allowanceUs = channelFull ? TOP_UP_ALLOWANCE_US : REPAIR_ALLOWANCE_US;
     double symbolsPerUs =
-        estimateSymbolsPerUs(nowUs, segments, allowanceUs)
-            / (channelFull ? FULL_CHANNEL_SAFETY_FACTOR : SAFETY_FACTOR);
+        Math.max(
+            gapsOnly ? GAP_SYMBOLS_PER_US : 0,
+            estimateSymbolsPerUs(nowUs, segments, allowanceUs)
+                / (channelFull ? FULL_CHANNEL_SAFETY_FACTOR : SAFETY_FACTOR));
     double meanSymbolCount =
         segments.stream()
             .filter(Objects::nonNull)
@@ -50,9 +61,12 @@ final class ClipStartRule {
     double missingCount = -REPAIRED_SHARE * meanSymbolCount;
     for (int index = 1; index < segments.size(); index++) {
       SegmentState segment = segments.get(index);
+      if (segment != null && segment.isComplete(false)) {
+        continue;
+      }
       missingCount += segment == null ? meanSymbolCount : segment.getDeficit();
-      long availableUs = Math.max(0, 1000L * segmentMs * index - allowanceUs);
-      if (missingCount > symbolsPerUs * availableUs) {
+      long availableUs = 1000L * segmentMs * index - allowanceUs;
+      if (availableUs < 0 || missingCount > symbolsPerUs * availableUs) {
         return false;
       }
     }

@@ -171,7 +171,11 @@ public final class ReplayPlayout {
     List<SegmentId> tail = new ArrayList<>();
     int backlogMs = serveMissedSegments(tail);
     recovering = backlogMs > 0;
-    fetcher.fetchSegments(interleaveFetchLists(), forClip, tail, backlogMs);
+    boolean fromTower =
+        forClip && !recovering
+            ? clipRequests.values().stream().allMatch(ClipRequest::isFromTower)
+            : fetcher.isChannelFull();
+    fetcher.fetchSegments(interleaveFetchLists(), forClip, fromTower, tail, backlogMs);
     pollDueUs =
         clipRequests.isEmpty() && segmentRequests.isEmpty()
             ? Times.FOREVER_US

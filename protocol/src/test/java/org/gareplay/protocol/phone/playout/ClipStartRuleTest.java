@@ -41,7 +41,7 @@ class ClipStartRuleTest {
       segments.set(index, createSegment(elapsedMs, 0));
     }
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, false)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, false, false)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -50,7 +50,7 @@ class ClipStartRuleTest {
     List<SegmentState> segments =
         List.of(createSegment(60_000, 0), createSegment(60_000, omittedCount));
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, false)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, false, false)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -58,7 +58,8 @@ class ClipStartRuleTest {
   void shouldAllowMoreTimeForTopUpThanForFeedback(boolean channelFull, boolean expected) {
     List<SegmentState> segments = Arrays.asList(createSegment(900, 0), null);
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, channelFull)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, channelFull, false))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -68,7 +69,7 @@ class ClipStartRuleTest {
     segments.set(0, createSegment(elapsedMs, 0));
     segments.set(1, createSegment(elapsedMs, 0));
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, true)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, true, false)).isEqualTo(expected);
   }
 
   /** Creates a segment of about 120 symbols whose first symbol arrived {@code elapsedMs} ago. */
