@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.benchmarks.crowd.Deployment.Server;
 import org.gareplay.benchmarks.crowd.Event.Kind;
@@ -34,7 +35,6 @@ public final class CrowdBenchmark {
   private static final int MAX_BLOCKS_PER_WORKER = 80;
 
   private static final List<String> PROCESS_GROUPS = List.of("origin", "edge", "phones");
-  private static final int TIMEOUT_S = 120;
   private static final int WARM_UP_S = 30;
   private static final int MEASUREMENT_S = 20;
   private static final int RUSH_RECOVERY_S = 10;
@@ -77,7 +77,8 @@ public final class CrowdBenchmark {
     int blockCount = parseBlockCount(arguments[1]);
     int blocksPerSector = Math.min(blockCount, parseBlockCount(arguments[2]));
     CrowdBenchmark benchmark;
-    try (Deployment deployment = new Deployment(arguments[0], blockCount, blocksPerSector)) {
+    try (Deployment deployment =
+        new Deployment(arguments[0], Deployment.createBowl(blockCount, blocksPerSector))) {
       benchmark = new CrowdBenchmark(deployment);
       benchmark.runBenchmark(arguments[3]);
     }
@@ -104,10 +105,11 @@ public final class CrowdBenchmark {
     long endUs;
     Cameras cameras = new Cameras(deployment, CAMERA_COUNT, history::add);
     try (cameras) {
-      requireCondition("the cameras", () -> cameras.getNamesByStreamId().size() == CAMERA_COUNT);
+      deployment.requireCondition(
+          "the cameras", () -> cameras.getNamesByStreamId().size() == CAMERA_COUNT);
       startWorkers(coreCount);
       double[] cpuTimesS = readCpuTimesS();
-      waitUntil(() -> enrolledPhoneIds.size() == phoneCount);
+      deployment.waitUntil(() -> enrolledPhoneIds.size() == phoneCount);
       printCpuUse("enrolment: CPU seconds", cpuTimesS, 1);
       measurePeriod("warm-up", WARM_UP_S);
       steady = measureSteadyState();
@@ -131,17 +133,13 @@ public final class CrowdBenchmark {
   }
 
   private void startServers() throws Exception {
-    VenueFile venue = deployment.venue;
-    for (int id = 0; id < venue.origins().size(); id++) {
-      deployment.startServer(new Server("origin", id));
-    }
-    for (int id = 0; id < venue.edges().size(); id++) {
-      deployment.startServer(new Server("edge", id));
-    }
-    for (VenueFile.Node node :
-        Stream.concat(venue.origins().stream(), venue.edges().stream()).toList()) {
-      requireCondition("the server on port " + node.port(), () -> deployment.isHealthy(node));
-    }
+    deployment.startServers(
+        Stream.concat(
+                IntStream.range(0, Deployment.ORIGIN_COUNT)
+                    .mapToObj(id -> new Server("origin", id)),
+                IntStream.range(0, deployment.venue.edges().size())
+                    .mapToObj(id -> new Server("edge", id)))
+            .toList());
   }
 
   private void startWorkers(int coreCount) throws IOException {
@@ -218,7 +216,8 @@ public final class CrowdBenchmark {
       worker.getOutputStream().flush();
     }
     long endUs = startUs + CrowdWorker.RUSH_US + 1_000_000L * HttpCut.TIMEOUT_S;
-    waitUntil(() -> answeredCutCount.get() == phoneCount || ServerClock.getNowUs() > endUs);
+    deployment.waitUntil(
+        () -> answeredCutCount.get() == phoneCount || ServerClock.getNowUs() > endUs);
     Period period = new Period("rush", startUs, ServerClock.getNowUs());
     printCpuUse("rush: cores", cpuTimesS, (period.endUs() - startUs) / 1e6);
     return period;
@@ -267,7 +266,7 @@ public final class CrowdBenchmark {
   }
 
   private int awaitLeader() throws Exception {
-    requireCondition("a leader", () -> deployment.findLeader().isPresent());
+    deployment.requireCondition("a leader", () -> deployment.findLeader().isPresent());
     return deployment.findLeader().orElseThrow();
   }
 
@@ -337,23 +336,5 @@ public final class CrowdBenchmark {
     report.printFigure(prefix + "generator's lag p99, ms", checker.getGeneratorLagMs(period, 0.99));
     report.printCount(prefix + "moves", checker.countEvents(Kind.MOVED, period));
     report.printCount(prefix + "ended head terms", checker.countEvents(Kind.TERM_ENDED, period));
-  }
-
-  private void requireCondition(String description, Callable<Boolean> condition) throws Exception {
-    if (!waitUntil(condition)) {
-      throw new IOException("timeout of " + TIMEOUT_S + " s while waiting for " + description);
-    }
-  }
-
-  private boolean waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineUs = ServerClock.getNowUs() + 1_000_000L * TIMEOUT_S;
-    while (!condition.call()) {
-      deployment.checkProcesses();
-      if (ServerClock.getNowUs() > deadlineUs) {
-        return false;
-      }
-      Thread.sleep(100);
-    }
-    return true;
   }
 }

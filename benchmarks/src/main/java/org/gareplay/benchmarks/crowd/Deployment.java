@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.gareplay.server.storage.Directories;
@@ -19,6 +20,7 @@ import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deployment implements AutoCloseable {
   static final int ORIGIN_COUNT = 3;
-  private static final int EDGES_PER_SECTOR = 2;
+  static final int EDGES_PER_SECTOR = 2;
+  private static final int TIMEOUT_S = 120;
   private static final int RING_COUNT = 5;
 
   /** A host name, unlike a loopback address, makes all connections use TLS. */
@@ -53,9 +56,11 @@ final class Deployment implements AutoCloseable {
   private final HttpClient client;
   private final Map<String, Process> processesByName = new ConcurrentSkipListMap<>();
 
-  Deployment(String launcher, int blockCount, int blocksPerSector) throws IOException {
+  /** {@code blocks} must be ordered by sector, and no sector may be larger than the first. */
+  Deployment(String launcher, List<VenueFile.Block> blocks) throws IOException {
     this.launcher = Path.of(launcher).toAbsolutePath().toString();
-    int sectorCount = (blockCount + blocksPerSector - 1) / blocksPerSector;
+    int sectorCount = blocks.get(blocks.size() - 1).sector() + 1;
+    int blocksPerSector = (int) blocks.stream().filter(block -> block.sector() == 0).count();
     venue =
         new VenueFile(
             VenueFile.VERSION,
@@ -64,7 +69,7 @@ final class Deployment implements AutoCloseable {
             new VenueFile.Tower(EDGES_PER_SECTOR, 10 * blocksPerSector, 20 * blocksPerSector),
             createNodes("origin", ORIGIN_COUNT),
             createNodes("edge", EDGES_PER_SECTOR * sectorCount),
-            createBowl(blockCount, blocksPerSector));
+            blocks);
     venue.writeFile(directory.resolve("venue.json"));
     KeyGenerator.generateKeys(keys.path(), List.of(HOST));
     client = keys.createHttpClient();
@@ -81,7 +86,7 @@ final class Deployment implements AutoCloseable {
   }
 
   /** Returns blocks of 6 by 7.5 m in rings. A small venue is an arc of a 40,000-seat bowl. */
-  private static List<VenueFile.Block> createBowl(int blockCount, int blocksPerSector) {
+  static List<VenueFile.Block> createBowl(int blockCount, int blocksPerSector) {
     double columnCount = Math.max(80, Math.ceil((double) blockCount / RING_COUNT));
     List<VenueFile.Block> blocks = new ArrayList<>();
     for (int block = 0; block < blockCount; block++) {
@@ -93,6 +98,18 @@ final class Deployment implements AutoCloseable {
               radiusM * Math.cos(angle), radiusM * Math.sin(angle), block / blocksPerSector));
     }
     return blocks;
+  }
+
+  /** Returns once all {@code servers} are healthy. */
+  void startServers(List<Server> servers) throws Exception {
+    for (Server server : servers) {
+      startServer(server);
+    }
+    for (Server server : servers) {
+      VenueFile.Node node =
+          (server.role.equals("origin") ? venue.origins() : venue.edges()).get(server.id);
+      requireCondition(server.getName(), () -> fetchResource(node, "/healthz") != null);
+    }
   }
 
   void startServer(Server server) throws IOException {
@@ -196,8 +213,22 @@ final class Deployment implements AutoCloseable {
     }
   }
 
-  boolean isHealthy(VenueFile.Node node) throws InterruptedException {
-    return fetchResource(node, "/healthz") != null;
+  void requireCondition(String description, Callable<Boolean> condition) throws Exception {
+    if (!waitUntil(condition)) {
+      throw new IOException("timeout of " + TIMEOUT_S + " s while waiting for " + description);
+    }
+  }
+
+  boolean waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineUs = ServerClock.getNowUs() + 1_000_000L * TIMEOUT_S;
+    while (!condition.call()) {
+      checkProcesses();
+      if (ServerClock.getNowUs() > deadlineUs) {
+        return false;
+      }
+      Thread.sleep(100);
+    }
+    return true;
   }
 
   OptionalInt findLeader() throws IOException, InterruptedException {

@@ -41,6 +41,10 @@ record Event(long timeUs, Event.Kind kind, int subjectId, int number, long value
     CUT_REQUESTED,
     /** The cut of phone {@code subjectId} was answered with HTTP status {@code number}. */
     CUT_ANSWERED,
+    /** Edge {@code subjectId} has the manifest and the content of rendition {@code number}. */
+    RELAYABLE,
+    /** Edge {@code subjectId} asked the origin for a segment. */
+    FETCHED,
     /** A timer of the generator was {@code value} us late. */
     GENERATOR_LAG,
     /** Camera {@code subjectId} captured one rendition of its chunk {@code number}. */

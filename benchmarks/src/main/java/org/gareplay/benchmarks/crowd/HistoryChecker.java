@@ -126,6 +126,39 @@ final class HistoryChecker {
         quantile);
   }
 
+  /** Returns the chunk numbers that the first camera captured in {@code period}. */
+  private Set<Integer> findChunkNumbers(Period period) {
+    return streamEvents(Kind.CAPTURED, period)
+        .filter(capture -> capture.subjectId() == 0)
+        .map(Event::number)
+        .collect(Collectors.toSet());
+  }
+
+  int countSegmentsPerCamera(Period period) {
+    return findChunkNumbers(period).size();
+  }
+
+  private Stream<Event> streamRelayableSegments(Period period) {
+    Set<Integer> numbers = findChunkNumbers(period);
+    return streamEvents(Kind.RELAYABLE)
+        .filter(
+            event ->
+                capturesByHash.containsKey(event.value())
+                    && numbers.contains(findCapture(event).number()));
+  }
+
+  long countRelayableSegments(Period period) {
+    return streamRelayableSegments(period).count();
+  }
+
+  /** Returns a quantile of the time from a segment's capture until an edge has all of it. */
+  double getEdgeLagMs(Period period, double quantile) {
+    return computeQuantileMs(
+        streamRelayableSegments(period)
+            .mapToLong(event -> event.timeUs() - findCapture(event).timeUs()),
+        quantile);
+  }
+
   /** Returns a quantile of the generator's own delay, which is part of every other delay. */
   double getGeneratorLagMs(Period period, double quantile) {
     return computeQuantileMs(
