@@ -14,6 +14,7 @@ import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -38,6 +39,7 @@ final class RecordingEdge implements EdgeNode {
   final NavigableMap<Long, Timeline> timelinesByArrivalUs = new TreeMap<>();
   final List<CutResult> cutResults = new ArrayList<>();
   Directory directory;
+  FeedSelection selection = FeedSelection.ALL;
   int lastKeyIndex;
   int rejectedRecordCount;
 
@@ -68,6 +70,11 @@ final class RecordingEdge implements EdgeNode {
     }
     contentKeys.addKey(update.key());
     tickets = tickets.applyUpdate(update);
+  }
+
+  @Override
+  public FeedSelection getFeedSelection() {
+    return selection;
   }
 
   @Override

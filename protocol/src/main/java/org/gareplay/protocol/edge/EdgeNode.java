@@ -24,7 +24,8 @@ public interface EdgeNode {
   /**
    * Handles a manifest, directory, clip entry or key rotation. After each (re)connection the origin
    * feed repeats all rotations, the directory, the clip entries and the live manifests of the last
-   * 10 s (at least the latest of each stream). The edge fetches generations that it missed.
+   * 10 s (at least the latest of each stream). The edge fetches selected generations that it
+   * missed.
    */
   void onRecord(long nowUs, SignedRecord record);
 
@@ -39,6 +40,11 @@ public interface EdgeNode {
 
   /** Answers one cut of {@link EdgeHost#requestCuts}. */
   default void onCutResult(long batchId, FanCut cut, CutResult result) {}
+
+  /** Returns the live video that the origin is to push. The driver reads it after each call. */
+  default FeedSelection getFeedSelection() {
+    return FeedSelection.ALL;
+  }
 
   void onTimer(long nowUs);
 

@@ -12,6 +12,7 @@ import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
@@ -74,6 +75,8 @@ public final class OriginFeed {
   private final List<SignedRecord> pagedEntries = new ArrayList<>();
 
   private volatile TicketRegistry tickets = new TicketRegistry(0);
+  private Directory directory = Directory.EMPTY;
+  private FeedSelection selection;
   private long malformedMessageCount;
   private Consumer<OriginMessage.SectorPeak> peakListener = peak -> {};
 
@@ -85,6 +88,7 @@ public final class OriginFeed {
     this.transport = transport;
     this.edgeFactory = edgeFactory;
     edge = edgeFactory.get();
+    selection = edge.getFeedSelection();
   }
 
   /**
@@ -185,6 +189,16 @@ public final class OriginFeed {
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
       edge.onEdgeMessage(clock.toMatchUs(nowUs), edgeMessage.payload());
     }
+    updateSelection(nowUs);
+  }
+
+  /** Subscribes to further video at once. A smaller selection waits for the next heartbeat. */
+  private void updateSelection(long nowUs) {
+    FeedSelection previous = selection;
+    selection = edge.getFeedSelection();
+    if (!selection.equals(previous) && selection.exceedsSelection(directory, previous)) {
+      sendSubscriptions(nowUs);
+    }
   }
 
   private void onLeaderReply(long nowUs, int replicaId, OriginMessage.LeaderReply reply) {
@@ -272,7 +286,8 @@ public final class OriginFeed {
       edge.onRecord(clock.toMatchUs(nowUs), record);
       if (record.getBody() instanceof ClipEntry entry && entry.sequence() == clipSequence + 1) {
         clipSequence++;
-      } else if (record.getBody() instanceof Directory) {
+      } else if (record.getBody() instanceof Directory update) {
+        directory = update;
         pagedEntries.forEach(paged -> edge.onRecord(clock.toMatchUs(nowUs), paged));
         pagedEntries.clear();
         if (record.getKeyIndex() > keyIndex) {
@@ -287,12 +302,11 @@ public final class OriginFeed {
     eventUs = nowUs;
     if (nowUs >= nextSubscriptionUs) {
       nextSubscriptionUs = nowUs + SUBSCRIPTION_INTERVAL_US;
-      for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
-        sendSubscription(nowUs, replicaId);
-      }
+      sendSubscriptions(nowUs);
     }
     if (nowUs >= getEdgeTimerUs()) {
       callEdge(nowUs, EdgeNode::onTimer);
+      updateSelection(nowUs);
     }
   }
 
@@ -348,6 +362,12 @@ public final class OriginFeed {
     return malformedMessageCount;
   }
 
+  private void sendSubscriptions(long nowUs) {
+    for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
+      sendSubscription(nowUs, replicaId);
+    }
+  }
+
   private void sendSubscription(long nowUs, int replicaId) {
     OriginMessage.Heartbeat heartbeat = link.createHeartbeat(nowUs, replicaId);
     transport.sendToOrigin(
@@ -360,7 +380,8 @@ public final class OriginFeed {
                 clipSequence,
                 outdatedSequence,
                 link.getRelayId(),
-                position == 0 || position < requiredPosition || nowUs >= recordsDueUs)
+                position == 0 || position < requiredPosition || nowUs >= recordsDueUs,
+                selection)
             .toBytes());
   }
 }

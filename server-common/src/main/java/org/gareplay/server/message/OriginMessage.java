@@ -6,6 +6,8 @@ import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.edge.session.CutService;
+
+import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;
@@ -84,7 +86,8 @@ public sealed interface OriginMessage {
               in.readInt32("clip sequence", 0, 1 << 24),
               in.readInt32("outdated sequence", 0, 1 << 24),
               in.readInt8(),
-              in.readBoolean());
+              in.readBoolean(),
+              FeedSelection.readFrom(in));
       case 7 ->
           new Records(
               in.readInt64(),
@@ -441,7 +444,8 @@ public sealed interface OriginMessage {
       int clipSequence,
       int outdatedSequence,
       int relayId,
-      boolean replayRequested)
+      boolean replayRequested,
+      FeedSelection selection)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
@@ -454,6 +458,7 @@ public sealed interface OriginMessage {
           .writeInt32(outdatedSequence)
           .writeInt8(relayId)
           .writeBoolean(replayRequested);
+      selection.writeTo(writer);
     }
   }
 

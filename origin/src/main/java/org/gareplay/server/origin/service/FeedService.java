@@ -1,12 +1,18 @@
 package org.gareplay.server.origin.service;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.FeedSelection;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.message.OriginMessage;
@@ -35,6 +41,9 @@ public final class FeedService {
    */
   private static final long REPLAY_TIMEOUT_US = 40_000;
 
+  /** A block that gains a viewer relays the video of this period. */
+  private static final long BACKLOG_US = 1000L * StreamFormat.MAX_SEGMENT_MS;
+
   private static final int MAX_CACHED_BYTES = 32 << 20;
 
   private static final class Subscriber {
@@ -44,11 +53,16 @@ public final class FeedService {
     /** An edge has one such path. Copies would sustain the congestion that made it open others. */
     boolean carriesVideo;
 
+    FeedSelection selection = FeedSelection.ALL;
+
     /** The edge's position and clip sequence that the latest replay answered. */
     List<Integer> replayedState = List.of();
 
     long replayExpiryUs;
   }
+
+  private record PushedGeneration(
+      long timeUs, SegmentId segment, OriginMessage.Generation message) {}
 
   private final OriginHost host;
   private final ReplicaContext context;
@@ -58,6 +72,9 @@ public final class FeedService {
   private final ClientTransport clients;
   private final ReplayBuilder replays;
   private final Map<Client, Subscriber> subscribers = new LinkedHashMap<>();
+
+  /** What an edge gets when it selects a further stream, oldest first. */
+  private final Deque<PushedGeneration> backlog = new ArrayDeque<>();
 
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
@@ -121,14 +138,28 @@ public final class FeedService {
 
   /** Makes edges ask for the records that the previous leader committed but did not push. */
   void resetPosition() {
+    backlog.clear();
     inheritedIndex = lastRecordIndex;
     pushedPosition = getPosition();
   }
 
   void pushGeneration(SignedRecord announcement, byte[] content) {
-    List<Client> receivers = listSubscribers(EdgeHost.ALL_EDGES);
-    receivers.removeIf(client -> !Objects.requireNonNull(subscribers.get(client)).carriesVideo);
-    clients.sendMessage(receivers, new OriginMessage.Generation(announcement, content));
+    SegmentId segment = ((GenerationAnnouncement) announcement.getBody()).generation().segment();
+    OriginMessage.Generation message = new OriginMessage.Generation(announcement, content);
+    expireBacklog();
+    backlog.addLast(new PushedGeneration(context.getNowUs(), segment, message));
+    List<Client> receivers = new ArrayList<>();
+    subscribers.forEach(
+        (client, subscriber) -> {
+          if (subscriber.expiryUs >= context.getNowUs()
+              && subscriber.carriesVideo
+              && subscriber.selection.containsSegment(state.getDirectory(), segment)) {
+            receivers.add(client);
+          }
+        });
+    if (!receivers.isEmpty()) {
+      clients.sendMessage(receivers, message);
+    }
   }
 
   /** Pushes {@code changes}, which cover all entries from the previous push to the position. */
@@ -169,7 +200,10 @@ public final class FeedService {
     subscriber.edgeId = subscription.edgeId();
     subscriber.expiryUs = nowUs + timeoutUs;
     selectVideoPath(subscription.edgeId(), subscription.relayId());
+    FeedSelection previousSelection = subscriber.selection;
+    subscriber.selection = subscription.selection();
     if (time.isServing()) {
+      sendBacklog(client, subscriber, previousSelection);
       sendDueReplay(client, subscriber, subscription);
       if (subscription.outdatedSequence() > 0) {
         clients.sendMessage(client, replays.createRenewal(subscription.outdatedSequence()));
@@ -178,6 +212,28 @@ public final class FeedService {
       // The edge gets no timeline, so it tells its phones that it is stale.
       clients.sendMessage(client, time.createStaleReply(subscription.heartbeat().sentUs()));
       sendDueReplay(client, subscriber, subscription);
+    }
+  }
+
+  /** Sends the recent video of new streams. A further rendition is selected before it is needed. */
+  private void sendBacklog(Client client, Subscriber subscriber, FeedSelection previous) {
+    if (!subscriber.carriesVideo || subscriber.selection.equals(previous)) {
+      return;
+    }
+    expireBacklog();
+    Directory directory = state.getDirectory();
+    for (PushedGeneration pushed : backlog) {
+      if (!previous.containsStream(directory, pushed.segment.streamId())
+          && subscriber.selection.containsSegment(directory, pushed.segment)
+          && state.isPublic(pushed.segment.streamId())) {
+        clients.sendMessage(client, pushed.message);
+      }
+    }
+  }
+
+  private void expireBacklog() {
+    while (!backlog.isEmpty() && context.getNowUs() - backlog.getFirst().timeUs > BACKLOG_US) {
+      backlog.removeFirst();
     }
   }
 

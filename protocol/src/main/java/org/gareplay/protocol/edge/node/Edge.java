@@ -16,6 +16,7 @@ import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.edge.access.KeyService;
 import org.gareplay.protocol.edge.admission.ChecksumService;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
@@ -364,10 +365,12 @@ public final class Edge implements EdgeNode {
           || catalogue.getTimelines().isSkipped(manifest.segment())) {
         return;
       }
-      manifest
-          .generations()
-          .forEach(
-              generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
+      if (getFeedSelection().containsSegment(catalogue.getDirectory(), manifest.segment())) {
+        manifest
+            .generations()
+            .forEach(
+                generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
+      }
     }
     if (record.getBody() instanceof Directory) {
       sector.getClusters().forEach(cluster -> cluster.scheduler.invalidateDemand());
@@ -406,6 +409,11 @@ public final class Edge implements EdgeNode {
     } else {
       scheduler.onEdgeMessage(nowUs, message);
     }
+  }
+
+  @Override
+  public FeedSelection getFeedSelection() {
+    return scheduler.getFeedSelection();
   }
 
   @Override

@@ -110,6 +110,10 @@ public final class ClusterScheduler {
     return part == null ? null : sector.describeCapacity(part.zone().load());
   }
 
+  int getWatchedMask() {
+    return live.getWatchedMask();
+  }
+
   DeliveryLedger getLedger() {
     return ledger;
   }

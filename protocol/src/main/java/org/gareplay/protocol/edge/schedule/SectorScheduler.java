@@ -18,6 +18,7 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.catalogue.RenditionSelector;
 import org.gareplay.protocol.edge.coordinator.Allocation;
@@ -51,6 +52,7 @@ public final class SectorScheduler implements RenditionSelector {
   private final Supplier<EdgeConfig.Capacity> capacity;
   private final RenditionRates rates = new RenditionRates();
   private final RenditionChoices choices = new RenditionChoices();
+  private final FeedSelector feed = new FeedSelector(this);
   private final Coordinator coordinator;
   private final Counters counters;
   private final Map<Integer, ClusterScheduler> clustersByBlock = new TreeMap<>();
@@ -65,6 +67,7 @@ public final class SectorScheduler implements RenditionSelector {
   private Map<Integer, Integer> slotWeights = Collections.emptyMap();
   private int absentCount;
   private long liveSequence;
+  private int watchedMask;
 
   /** The copies of the video that the occupied blocks of the sector need together. */
   private double copyCount;
@@ -172,8 +175,13 @@ public final class SectorScheduler implements RenditionSelector {
   public void onRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Manifest manifest) {
       rates.addManifest(nowUs, manifest, catalogue.getDirectory());
+      if (!feed.getSelection()
+          .containsStream(catalogue.getDirectory(), manifest.segment().streamId())) {
+        fixChoices(manifest.segment(), record);
+      }
     } else if (record.getBody() instanceof Directory directory) {
       choices.retainStreams(directory);
+      updateFeedSelection(nowUs);
     }
     clustersByBlock.values().forEach(cluster -> cluster.broadcastRecord(nowUs, record));
   }
@@ -210,6 +218,27 @@ public final class SectorScheduler implements RenditionSelector {
   public void stripeVideo(long nowUs) {
     liveWindow.removeIf(generation -> nowUs - generation.receivedAtUs() > LIVE_WINDOW_US);
     clustersByBlock.values().forEach(cluster -> cluster.stripeVideo(nowUs, liveWindow));
+    int previousMask = watchedMask;
+    watchedMask = 0;
+    clustersByBlock.values().forEach(cluster -> watchedMask |= cluster.getWatchedMask());
+    if (watchedMask != previousMask) {
+      updateFeedSelection(nowUs);
+    }
+  }
+
+  public FeedSelection getFeedSelection() {
+    return feed.getSelection();
+  }
+
+  private void updateFeedSelection(long nowUs) {
+    feed.updateSelection(
+        nowUs,
+        catalogue.getDirectory(),
+        partsByBlock.values(),
+        block -> {
+          ClusterScheduler cluster = clustersByBlock.get(block);
+          return cluster == null ? 0 : cluster.getWatchedMask();
+        });
   }
 
   private void applySchedule(long nowUs) {
@@ -235,6 +264,7 @@ public final class SectorScheduler implements RenditionSelector {
               .filter(block -> block.phoneCount() > 0)
               .collect(Collectors.toMap(ZoneSchedule.Block::id, ZoneSchedule.Block::phoneCount));
       slotWeights = computeSlotWeights();
+      updateFeedSelection(nowUs);
     }
     while (!pendingEntries.isEmpty()) {
       addLiveGeneration(nowUs, pendingEntries.removeFirst());
@@ -250,17 +280,26 @@ public final class SectorScheduler implements RenditionSelector {
     }
   }
 
-  private void addLiveGeneration(long nowUs, ContentCatalogue.Entry entry) {
-    Directory.Entry stream = catalogue.getDirectory().findStream(entry.info.segment().streamId());
-    VenueSchedule agreed = coordinator.getScheduleAt(1000 * entry.record.getSignedAtMs());
-    RecordBody body = entry.record.getBody();
+  /** Returns false if the stream of {@code segment} is not live, or there is no schedule. */
+  private boolean fixChoices(SegmentId segment, SignedRecord record) {
+    Directory.Entry stream = catalogue.getDirectory().findStream(segment.streamId());
+    VenueSchedule agreed = coordinator.getScheduleAt(1000 * record.getSignedAtMs());
+    if (stream == null || agreed == null) {
+      return false;
+    }
+    RecordBody body = record.getBody();
     boolean keyFrame =
         body instanceof Manifest manifest
             ? manifest.keyFrame()
             : ((GenerationAnnouncement) body).keyFrame();
-    if (stream != null && agreed != null) {
-      choices.fixChoices(stream, entry.info.segment().number(), keyFrame, agreed, inSector);
-      liveWindow.addLast(new LiveGeneration(liveSequence++, nowUs, entry));
+    choices.fixChoices(stream, segment.number(), keyFrame, agreed, inSector);
+    return true;
+  }
+
+  private void addLiveGeneration(long nowUs, ContentCatalogue.Entry entry) {
+    if (fixChoices(entry.info.segment(), entry.record)) {
+      long arrivalUs = feed.getArrivalUs(nowUs, entry.info.segment().streamId(), entry.record);
+      liveWindow.addLast(new LiveGeneration(liveSequence++, arrivalUs, entry));
       clustersByBlock
           .values()
           .forEach(cluster -> cluster.onLiveGeneration(nowUs, entry.info, liveWindow));
