@@ -19,7 +19,6 @@ public final class Connection {
   private final int id;
   private final Channel channel;
   private final @Nullable Role role;
-  private final EventLoop eventLoop;
 
   /** Null unless a call of {@link #writeEnqueuedMessages} is due. Guarded by {@code this}. */
   private @Nullable List<OutboundMessage> enqueuedMessages;
@@ -28,7 +27,6 @@ public final class Connection {
     this.id = id;
     this.channel = channel;
     this.role = role;
-    eventLoop = channel.eventLoop();
   }
 
   public int getId() {
@@ -59,7 +57,7 @@ public final class Connection {
   }
 
   EventLoop getEventLoop() {
-    return eventLoop;
+    return channel.eventLoop();
   }
 
   /**
@@ -84,7 +82,12 @@ public final class Connection {
         start < messages.size() && channel.isOpen();
         start += MAX_MESSAGES_PER_BUFFER) {
       int end = Math.min(messages.size(), start + MAX_MESSAGES_PER_BUFFER);
-      channel.writeAndFlush(messages.subList(start, end), channel.voidPromise());
+      if (channel.isWritable()) {
+        channel.writeAndFlush(messages.subList(start, end), channel.voidPromise());
+      } else {
+        close();
+        return;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.server.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -18,6 +19,26 @@ public final class EventLoops {
   public static EventLoopGroup createGroup(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  /** Moves an open channel to one of {@code workers}, and then runs {@code onMoved} there. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
+  static void moveChannel(Channel channel, EventLoopGroup workers, Runnable onMoved) {
+    channel
+        .deregister()
+        .addListener(
+            deregistration -> {
+              if (channel.isOpen()) {
+                workers
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess() && channel.isOpen()) {
+                            onMoved.run();
+                          }
+                        });
+              }
+            });
   }
 
   /** Runs the queued tasks, closes all sockets and waits. Must be called from another thread. */

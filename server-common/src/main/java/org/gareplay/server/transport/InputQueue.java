@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -29,7 +30,11 @@ final class InputQueue implements Executor {
   public void execute(Runnable task) {
     tasks.add(task);
     if (batchPending.compareAndSet(false, true)) {
-      loop.execute(this::runBatch);
+      try {
+        loop.execute(this::runBatch);
+      } catch (RejectedExecutionException expected) {
+        // The loop has shut down, and the I/O threads follow it.
+      }
     }
   }
 

@@ -20,10 +20,11 @@ final class Listeners {
 
   /**
    * Binds {@code address} on {@code loop}, and runs each accepted channel on one of {@code
-   * workers}.
+   * workers}, after its TLS handshake on one of {@code handshakeWorkers}.
    */
   static Channel bindListener(
       EventLoop loop,
+      EventLoopGroup handshakeWorkers,
       EventLoopGroup workers,
       Address address,
       KeyDirectory keys,
@@ -35,7 +36,7 @@ final class Listeners {
             : null;
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(loop, workers)
+            .group(loop, tlsContext == null ? workers : handshakeWorkers)
             .channel(NioServerSocketChannel.class)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -47,6 +48,9 @@ final class Listeners {
                       // every handshake in a burst that takes longer, and again for its retries.
                       tls.setHandshakeTimeoutMillis(0);
                       channel.pipeline().addLast(tls);
+                      if (handshakeWorkers != workers) {
+                        channel.pipeline().addLast(new HandshakeGate(workers));
+                      }
                     }
                     initializer.accept(channel);
                   }

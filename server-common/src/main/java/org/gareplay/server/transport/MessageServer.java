@@ -3,22 +3,38 @@ package org.gareplay.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts {@link MessageClient}s that present the token of an allowed role. Thread-safe. */
+/**
+ * Accepts {@link MessageClient}s that present the token of an allowed role. The connections of
+ * edges move to worker threads, because each needs its own encrypted copy of the video.
+ * Thread-safe.
+ */
 public final class MessageServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MessageServer.class);
+
+  /**
+   * A thread encrypts and writes about 3 Gbit/s, and a key frame is a burst of several times the
+   * mean.
+   */
+  private static final int MAX_WORKER_COUNT = 8;
 
   private final Map<Role, String> tokens = new EnumMap<>(Role.class);
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
   private final MessageHandler handler;
+  private final EventLoop loop;
+  private final EventLoopGroup edgeWorkers;
+  private final InputQueue edgeInputs;
+  private final MessageBatcher batcher;
   private final Channel listener;
   private int lastConnectionId;
   private volatile boolean closed;
@@ -30,9 +46,20 @@ public final class MessageServer implements AutoCloseable {
       tokens.put(role, keys.readToken(role));
     }
     this.handler = handler;
+    this.loop = loop;
+    edgeInputs = new InputQueue(loop);
+    batcher = new MessageBatcher(loop);
+    edgeWorkers =
+        EventLoops.createGroup(
+            "edge-io",
+            Math.max(
+                1, Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors() / 2)));
+    var unused =
+        loop.terminationFuture()
+            .addListener(termination -> edgeWorkers.shutdownGracefully(0, 2, TimeUnit.SECONDS));
     listener =
         Listeners.bindListener(
-            loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
+            loop, loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
   }
 
   /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */
@@ -49,7 +76,9 @@ public final class MessageServer implements AutoCloseable {
   /** Sends a non-empty message; it is lost silently if the connection is closed. */
   public void sendMessage(int connectionId, byte[] message) {
     Connection connection = connections.get(connectionId);
-    if (connection != null) {
+    if (connection != null && connection.getRole() == Role.EDGE && loop.inEventLoop()) {
+      batcher.addMessage(connection, new OutboundMessage(message));
+    } else if (connection != null) {
       connection.sendMessage(message);
     }
   }
@@ -80,12 +109,33 @@ public final class MessageServer implements AutoCloseable {
         if (token.getKey().name().equals(fields[1])
             && KeyDirectory.matchesToken(fields[2], token.getValue())) {
           Connection connection = new Connection(++lastConnectionId, channel, token.getKey());
-          sendText(channel, ACCEPTED);
-          connections.put(connection.getId(), connection);
+          if (token.getKey() == Role.EDGE) {
+            // The edge sends nothing until it is accepted.
+            channel.pipeline().addLast(new FrameEncoder());
+            EventLoops.moveChannel(channel, edgeWorkers, () -> acceptPeer(channel, connection));
+          } else {
+            acceptPeer(channel, connection);
+          }
           return connection;
         }
       }
       return refusePeer(channel, "invalid token");
+    }
+
+    private void acceptPeer(Channel channel, Connection connection) {
+      connections.put(connection.getId(), connection);
+      sendText(channel, ACCEPTED);
+      if (closed) {
+        connection.close();
+      }
+    }
+
+    private void runOnLoop(Connection connection, Runnable event) {
+      if (connection.getRole() == Role.EDGE) {
+        edgeInputs.execute(event);
+      } else {
+        event.run();
+      }
     }
 
     private @Nullable Connection refusePeer(Channel channel, String reason) {
@@ -101,19 +151,19 @@ public final class MessageServer implements AutoCloseable {
 
     @Override
     void onMessage(Connection connection, byte[] message) {
-      handler.onMessage(connection, message);
+      runOnLoop(connection, () -> handler.onMessage(connection, message));
     }
 
     @Override
     void onProgress(Connection connection) {
-      handler.onProgress(connection);
+      runOnLoop(connection, () -> handler.onProgress(connection));
     }
 
     @Override
     void onClosed(@Nullable Connection connection, String reason) {
       if (connection != null) {
         connections.remove(connection.getId());
-        handler.onClosed(connection);
+        runOnLoop(connection, () -> handler.onClosed(connection));
       }
     }
   }

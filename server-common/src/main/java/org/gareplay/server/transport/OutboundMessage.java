@@ -8,4 +8,8 @@ import java.util.function.Consumer;
  *
  * @param writer appends exactly {@code sizeBytes}; the data that it reads must never change
  */
-public record OutboundMessage(int sizeBytes, Consumer<ByteBuffer> writer) {}
+public record OutboundMessage(int sizeBytes, Consumer<ByteBuffer> writer) {
+  OutboundMessage(byte[] bytes) {
+    this(bytes.length, output -> output.put(bytes));
+  }
+}

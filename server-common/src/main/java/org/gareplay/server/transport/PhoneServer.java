@@ -66,6 +66,7 @@ public final class PhoneServer implements AutoCloseable {
   private final MessageHandler handler;
   private final MeterRegistry registry;
   private final EventLoopGroup workers;
+  private final EventLoopGroup handshakeWorkers;
   private final InputLagMonitor lagMonitor;
   private final MessageBatcher batcher;
   private final Channel listener;
@@ -93,15 +94,20 @@ public final class PhoneServer implements AutoCloseable {
         .description("Open connections of phones")
         .tag("state", "unenrolled")
         .register(registry);
-    workers =
-        EventLoops.createGroup(
-            "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
+    int threadCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1));
+    workers = EventLoops.createGroup("phone-io", threadCount);
+    handshakeWorkers = EventLoops.createGroup("phone-tls", (threadCount + 1) / 2);
     lagMonitor = new InputLagMonitor(inputs, workers);
     batcher = new MessageBatcher(loop);
     try {
       listener =
           Listeners.bindListener(
-              workers.next(), workers, options.address(), options.keys(), this::acceptChannel);
+              handshakeWorkers.next(),
+              handshakeWorkers,
+              workers,
+              options.address(),
+              options.keys(),
+              this::acceptChannel);
     } catch (IOException e) {
       close();
       throw e;
@@ -119,7 +125,7 @@ public final class PhoneServer implements AutoCloseable {
 
   /** Sends a message from the event loop; it is lost silently if the connection is closed. */
   public void sendMessage(int connectionId, byte[] message) {
-    sendMessage(connectionId, new OutboundMessage(message.length, output -> output.put(message)));
+    sendMessage(connectionId, new OutboundMessage(message));
   }
 
   /**
@@ -134,6 +140,7 @@ public final class PhoneServer implements AutoCloseable {
 
   @Override
   public void close() {
+    EventLoops.stopEventLoop(handshakeWorkers);
     EventLoops.stopEventLoop(workers);
   }
 

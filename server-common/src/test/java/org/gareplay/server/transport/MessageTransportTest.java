@@ -59,6 +59,7 @@ class MessageTransportTest {
         Listeners.bindListener(
             loop,
             loop,
+            loop,
             new Address("localhost", 0),
             keys,
             channel ->
@@ -91,6 +92,47 @@ class MessageTransportTest {
     assertThat(replies.take()).containsExactly(7);
     assertThat(client.hasQueuedData()).isFalse();
     assertThat(senders.take().getRole()).isEqualTo(Role.EDGE);
+  }
+
+  @Test
+  void writesToAnEdgeInOrderFromAnotherThread() throws Exception {
+    MessageServer server = startEchoServer("localhost", 0);
+    MessageClient client = connectClient("localhost", server, keys, Role.EDGE);
+    waitUntil(client::isConnected);
+    client.sendMessage(new byte[] {7});
+    Connection connection = senders.take();
+    assertThat(replies.take()).containsExactly(7);
+    loop.execute(
+        () -> {
+          for (int index = 0; index < 100; index++) {
+            server.sendMessage(connection.getId(), new byte[] {(byte) index});
+          }
+        });
+
+    assertThat(connection.getEventLoop()).isNotSameAs(loop);
+    for (int index = 0; index < 100; index++) {
+      assertThat(replies.take()).containsExactly(index);
+    }
+  }
+
+  @Test
+  void disconnectsAnEdgeThatDoesNotRead() throws Exception {
+    MessageServer server = startEchoServer("127.0.0.1", 0);
+    try (Socket socket = TestSockets.openSocket(server.getPort())) {
+      TestSockets.writeMessages(socket, createHandshake());
+      assertThat(TestSockets.readMessage(socket)).asString().isEqualTo("ok");
+      TestSockets.writeMessages(socket, new byte[] {1});
+      Connection connection = senders.take();
+      byte[] message = new byte[1 << 20];
+      loop.execute(
+          () -> {
+            for (int index = 0; index < 120; index++) {
+              server.sendMessage(connection.getId(), message);
+            }
+          });
+
+      assertThat(closedConnections.poll(8, TimeUnit.SECONDS)).isSameAs(connection);
+    }
   }
 
   @Test
