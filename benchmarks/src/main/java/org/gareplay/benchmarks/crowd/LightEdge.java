@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gareplay.benchmarks.crowd.Event.Kind;
@@ -206,6 +207,11 @@ final class LightEdge implements EdgeHost {
   public void fetchSegment(SegmentId segment) {
     shared.history.add(Event.createEvent(Kind.FETCHED, edgeId, 0, 0));
     feed.fetchSegment(segment);
+  }
+
+  @Override
+  public void runInBackground(Runnable task) {
+    ForkJoinPool.commonPool().execute(task);
   }
 
   @Override

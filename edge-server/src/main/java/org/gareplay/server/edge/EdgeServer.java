@@ -2,6 +2,7 @@ package org.gareplay.server.edge;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,6 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -78,6 +81,8 @@ public final class EdgeServer implements AutoCloseable {
 
   private final LongSupplier clockUs;
   private final EventLoop loop;
+  private final ExecutorService plannerThread =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("planner", true));
   private final OriginFeed feed;
   private final @Nullable ReceiptWriter receipts;
   private final AudienceService audience;
@@ -198,6 +203,7 @@ public final class EdgeServer implements AutoCloseable {
       http.close();
     }
     EventLoops.stopEventLoop(loop);
+    plannerThread.shutdown();
     audience.close();
     if (receipts != null) {
       receipts.close();
@@ -316,6 +322,11 @@ public final class EdgeServer implements AutoCloseable {
         server.sendMessage(
             connectionId, new OutboundMessage(stripe.getSizeBytes(), stripe::writeTo));
       }
+    }
+
+    @Override
+    public void runInBackground(Runnable task) {
+      plannerThread.execute(task);
     }
 
     @Override

@@ -35,6 +35,13 @@ public interface EdgeHost {
     return 0;
   }
 
+  /**
+   * Runs a long computation. It is the one call that may leave the edge's thread, or run at once.
+   */
+  default void runInBackground(Runnable task) {
+    task.run();
+  }
+
   /** Reports that a phone became a head at this edge. */
   default void onHeadAppointed(int phoneId) {}
 

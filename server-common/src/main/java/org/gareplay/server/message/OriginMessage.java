@@ -5,9 +5,8 @@ import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.AccessUpdate;
-import org.gareplay.protocol.edge.session.CutService;
-
 import org.gareplay.protocol.edge.FeedSelection;
+import org.gareplay.protocol.edge.session.CutService;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;

@@ -85,6 +85,11 @@ final class EdgeService implements NodeService {
     }
 
     @Override
+    public void runInBackground(Runnable task) {
+      host.runInBackground(task);
+    }
+
+    @Override
     public long getInputLagUs() {
       return host.getInputLagUs();
     }

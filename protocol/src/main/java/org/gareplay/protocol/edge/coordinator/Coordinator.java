@@ -1,9 +1,11 @@
 package org.gareplay.protocol.edge.coordinator;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +39,8 @@ public final class Coordinator {
 
   private record Reports(long receivedAtUs, List<BlockReport> blocks) {}
 
+  private record Plan(VenuePlanner planner, int radioHash, List<ZoneSchedule> zones) {}
+
   private final int edgeId;
   private final EdgeHost host;
   private final VenueMap venue;
@@ -46,6 +50,11 @@ public final class Coordinator {
   /** Null unless this edge has decided the schedule that is in force. */
   private @Nullable VenuePlanner planner;
 
+  /** A plan of 1,000 blocks can take 300 ms, so it runs in the background. It reads the rates. */
+  private @Nullable CompletableFuture<Plan> pendingPlan;
+
+  private boolean planSuperseded;
+  private final List<Runnable> deferredUpdates = new ArrayList<>();
   private @Nullable VenueSchedule schedule;
   private @Nullable VenueSchedule previousSchedule;
   private long takeoverAtUs = Times.FOREVER_US;
@@ -116,6 +125,7 @@ public final class Coordinator {
       echoedAtUs = nowUs;
     } else if (schedule == null || received.supersedes(schedule)) {
       planner = null;
+      planSuperseded = true;
       setSchedule(received);
       takeoverAtUs = nowUs + TIMEOUT_US + edgeId * TAKEOVER_STEP_US;
     }
@@ -139,11 +149,9 @@ public final class Coordinator {
     }
     if (nowUs >= takeoverAtUs && nowUs >= dueUs) {
       dueUs = nowUs + INTERVAL_US;
-      VenueSchedule next = createNextSchedule(nowUs, radio, directory, reportSupplier);
-      setSchedule(next);
-      host.sendToEdges(
-          EdgeHost.ALL_EDGES,
-          next.writeTo(new WireWriter().writeInt8(SCHEDULE_TYPE)).toByteArray());
+      if (pendingPlan != null || !startPlan(nowUs, radio, directory, reportSupplier)) {
+        repeatSchedule();
+      }
     } else if (schedule != null && nowUs >= dueUs) {
       dueUs = nowUs + INTERVAL_US;
       WireWriter writer = new WireWriter().writeInt8(REPORT_TYPE).writeInt32(edgeId);
@@ -151,41 +159,94 @@ public final class Coordinator {
           schedule.coordinatorId(),
           writer.writeList(reportSupplier.get(), BlockReport::writeTo).toByteArray());
     }
+    pollPlan(nowUs);
   }
 
-  private VenueSchedule createNextSchedule(
+  /** Runs {@code update} of the rendition rates as soon as no plan reads them. */
+  public void updateRates(Runnable update) {
+    if (pendingPlan == null) {
+      update.run();
+    } else {
+      deferredUpdates.add(update);
+    }
+  }
+
+  /** Starts to plan the next schedule, and returns false if the reports do not allow that yet. */
+  private boolean startPlan(
       long nowUs,
       RadioProfile radio,
       Directory directory,
       Supplier<List<BlockReport>> reportSupplier) {
-    VenueSchedule current = schedule;
     int radioHash = radio.toString().hashCode();
-    if (current == null || current.radioHash() != radioHash) {
-      planner = new VenuePlanner(nowUs, venue, radio, rates, null);
-      return new VenueSchedule(
-          current == null ? 0 : current.version() + 1,
-          edgeId,
-          nowUs,
-          radioHash,
-          planner.planZones(nowUs, null, reportSupplier.get(), directory));
-    }
+    VenueSchedule current = schedule != null && schedule.radioHash() == radioHash ? schedule : null;
     // Until the others have had time to answer, missing reports would look like empty blocks.
-    if (nowUs - echoedAtUs > 2 * INTERVAL_US || nowUs - connectedSinceUs < INTERVAL_US) {
-      return new VenueSchedule(
-          current.version(), edgeId, current.decidedAtUs(), radioHash, current.zones());
+    if (current != null
+        && (nowUs - echoedAtUs > 2 * INTERVAL_US || nowUs - connectedSinceUs < INTERVAL_US)) {
+      return false;
     }
-    reportsByEdgeId.put(edgeId, new Reports(nowUs, reportSupplier.get()));
-    reportsByEdgeId.values().removeIf(reports -> nowUs - reports.receivedAtUs > TIMEOUT_US);
     List<BlockReport> reports =
-        reportsByEdgeId.values().stream()
-            .flatMap(edge -> edge.blocks.stream())
-            .collect(Collectors.toList());
-    planner = planner == null ? new VenuePlanner(nowUs, venue, radio, rates, current) : planner;
-    return new VenueSchedule(
-        current.version() + 1,
-        edgeId,
-        nowUs,
-        radioHash,
-        planner.planZones(nowUs, current, reports, directory));
+        current == null ? reportSupplier.get() : collectReports(nowUs, reportSupplier.get());
+    VenuePlanner previousPlanner = current == null ? null : planner;
+    planSuperseded = false;
+    pendingPlan =
+        CompletableFuture.supplyAsync(
+            () -> {
+              VenuePlanner used =
+                  previousPlanner == null
+                      ? new VenuePlanner(nowUs, venue, radio, rates, current)
+                      : previousPlanner;
+              return new Plan(used, radioHash, used.planZones(nowUs, current, reports, directory));
+            },
+            host::runInBackground);
+    return true;
+  }
+
+  private List<BlockReport> collectReports(long nowUs, List<BlockReport> ownReports) {
+    reportsByEdgeId.put(edgeId, new Reports(nowUs, ownReports));
+    reportsByEdgeId.values().removeIf(reports -> nowUs - reports.receivedAtUs > TIMEOUT_US);
+    return reportsByEdgeId.values().stream()
+        .flatMap(edge -> edge.blocks.stream())
+        .collect(Collectors.toList());
+  }
+
+  /** Sends the schedule of a finished plan. */
+  private void pollPlan(long nowUs) {
+    CompletableFuture<Plan> finished = pendingPlan;
+    if (finished == null || !finished.isDone()) {
+      return;
+    }
+    pendingPlan = null;
+    deferredUpdates.forEach(Runnable::run);
+    deferredUpdates.clear();
+    Plan plan = finished.join();
+    if (!planSuperseded) {
+      planner = plan.planner;
+      sendSchedule(
+          new VenueSchedule(
+              schedule == null ? 0 : schedule.version() + 1,
+              edgeId,
+              nowUs,
+              plan.radioHash,
+              plan.zones));
+    }
+  }
+
+  private void repeatSchedule() {
+    VenueSchedule current = schedule;
+    if (current != null) {
+      sendSchedule(
+          new VenueSchedule(
+              current.version(),
+              edgeId,
+              current.decidedAtUs(),
+              current.radioHash(),
+              current.zones()));
+    }
+  }
+
+  private void sendSchedule(VenueSchedule next) {
+    setSchedule(next);
+    host.sendToEdges(
+        EdgeHost.ALL_EDGES, next.writeTo(new WireWriter().writeInt8(SCHEDULE_TYPE)).toByteArray());
   }
 }

@@ -174,7 +174,7 @@ public final class SectorScheduler implements RenditionSelector {
   /** Handles a new and recent record. */
   public void onRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Manifest manifest) {
-      rates.addManifest(nowUs, manifest, catalogue.getDirectory());
+      coordinator.updateRates(() -> rates.addManifest(nowUs, manifest, catalogue.getDirectory()));
       if (!feed.getSelection()
           .containsStream(catalogue.getDirectory(), manifest.segment().streamId())) {
         fixChoices(manifest.segment(), record);

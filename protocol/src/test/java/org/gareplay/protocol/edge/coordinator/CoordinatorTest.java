@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.radio.RadioProfile;
@@ -41,6 +42,7 @@ class CoordinatorTest {
     Coordinator coordinator;
     boolean connected = true;
     int headCount = 5;
+    Executor executor = Runnable::run;
 
     Member(int id) {
       this.id = id;
@@ -74,6 +76,11 @@ class CoordinatorTest {
           messages.add(() -> member.coordinator.onEdgeMessage(nowUs, message));
         }
       }
+    }
+
+    @Override
+    public void runInBackground(Runnable task) {
+      executor.execute(task);
     }
 
     @Override
@@ -122,6 +129,44 @@ class CoordinatorTest {
         .map(member -> member.coordinator.getSchedule().coordinatorId())
         .containsOnly(1);
     assertThat(listUsedSlots(members.get(0))).containsExactlyInAnyOrder(0, 1);
+  }
+
+  @Test
+  void shouldKeepRoleAndRatesDuringSlowPlan() {
+    Deque<Runnable> tasks = new ArrayDeque<>();
+    Member leader = members.get(0);
+    leader.executor = tasks::add;
+    runFor(200_000);
+    long version = leader.coordinator.getSchedule().version();
+    List<Long> updateTimesUs = new ArrayList<>();
+    leader.coordinator.updateRates(() -> updateTimesUs.add(nowUs));
+    runFor(3_000_000);
+    assertThat(updateTimesUs).isEmpty();
+    assertThat(tasks).hasSize(1);
+
+    tasks.remove().run();
+    runFor(100_000);
+    assertThat(updateTimesUs).hasSize(1);
+    assertThat(members)
+        .map(member -> member.coordinator.getSchedule())
+        .allMatch(schedule -> schedule.coordinatorId() == 0 && schedule.version() == version + 1);
+  }
+
+  @Test
+  void shouldDiscardPlanThatAnotherCoordinatorHasOvertaken() {
+    Deque<Runnable> tasks = new ArrayDeque<>();
+    members.get(0).executor = tasks::add;
+    runFor(200_000);
+    members.get(0).connected = false;
+    runFor(3_000_000);
+    members.get(0).connected = true;
+    runFor(400_000);
+    tasks.remove().run();
+    runFor(400_000);
+
+    assertThat(members)
+        .map(member -> member.coordinator.getSchedule().coordinatorId())
+        .containsOnly(1);
   }
 
   @Test
