@@ -2,6 +2,7 @@ package org.gareplay.benchmarks.crowd;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -84,6 +85,9 @@ public final class CrowdWorker {
         SslContextBuilder.forClient()
             .trustManager(InsecureTrustManagerFactory.INSTANCE)
             .endpointIdentificationAlgorithm(null)
+            // The JDK's key exchange. BoringSSL's post-quantum default costs an edge 0.4 ms instead
+            // of 0.2.
+            .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
             .build();
     verifier = new SupplyVerifier(HexFormat.of().parseHex(keys.readPublicKeyHex()), events::add);
   }

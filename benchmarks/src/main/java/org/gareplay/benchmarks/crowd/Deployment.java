@@ -32,6 +32,7 @@ final class Deployment implements AutoCloseable {
   static final int ORIGIN_COUNT = 3;
   static final int EDGES_PER_SECTOR = 2;
   private static final int TIMEOUT_S = 120;
+  private static final int MIN_EDGE_CORE_COUNT = 3;
   private static final int RING_COUNT = 5;
 
   /** A host name, unlike a loopback address, makes all connections use TLS. */
@@ -118,9 +119,20 @@ final class Deployment implements AutoCloseable {
     builder.command().addAll(List.of(launcher, server.role, "--id", Integer.toString(server.id)));
     if (server.role.equals("origin")) {
       builder.command().addAll(List.of("--data", server.getName()));
+    } else {
+      builder
+          .environment()
+          .merge("GAREPLAY_JAVA_OPTS", formatCoreOption(), (given, own) -> own + " " + given);
     }
     builder.environment().putIfAbsent("GAREPLAY_LOG_LEVEL", "error");
     startProcess(server.getName(), builder.redirectOutput(ProcessBuilder.Redirect.DISCARD));
+  }
+
+  /** Keeps each of many processes from sizing its thread pools as if it had the whole machine. */
+  private String formatCoreOption() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return "-XX:ActiveProcessorCount="
+        + Math.min(coreCount, Math.max(MIN_EDGE_CORE_COUNT, coreCount / venue.edges().size()));
   }
 
   /** Starts a {@link CrowdWorker} for the blocks from {@code firstBlock} until {@code endBlock}. */
@@ -131,6 +143,7 @@ final class Deployment implements AutoCloseable {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:+UseZGC",
             "-Xmx2g",
+            formatCoreOption(),
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled",
             "-Dio.netty.machineId=00:00:00:00:00:01", // Loopback has no hardware address.
