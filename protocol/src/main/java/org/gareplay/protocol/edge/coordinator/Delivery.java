@@ -102,6 +102,21 @@ public record Delivery(
             reliableShare * budgetKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
   }
 
+  /**
+   * Returns the assumption for a new plan: no better than this delivery, nor than {@code other}.
+   */
+  Delivery limitTo(Delivery other) {
+    return new Delivery(
+        Math.min(recentShare, other.recentShare),
+        Math.min(weakShare, other.weakShare),
+        Math.min(quartileShare, other.quartileShare),
+        Math.min(medianShare, other.medianShare),
+        Math.min(blockShare, other.blockShare),
+        usableShare,
+        reliableShare,
+        false);
+  }
+
   /** Returns the delivery if only {@code factor} of the frames can still be heard. */
   Delivery scaleShares(double factor) {
     return new Delivery(

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.coordinator;
 
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -8,6 +9,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * schedule, so a successor of the coordinator continues it. See journal/radio-controller.md.
  *
  * @param capacityKbps the bitrate that all video together may take
+ * @param fellAtUs when the capacity last fell
  * @param slowStartShare the part of the budget that the slow start has released
  * @param budgetShare the part of the zone's full airtime budget that needed frames may take
  * @param protection multiplies the redundancy, against bursts that the mean delivery hides
@@ -15,6 +17,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record RadioController(
     double capacityKbps,
+    long fellAtUs,
     double slowStartShare,
     double budgetShare,
     double protection,
@@ -22,13 +25,22 @@ public record RadioController(
     OverloadDetector overloads) {
   /** The slow start begins at half of the budget, which fits even if the goodput is misjudged. */
   static final RadioController INITIAL =
-      new RadioController(0, 0.5, 1, 1, 0, OverloadDetector.INITIAL);
+      new RadioController(0, Times.NEVER_US, 0.5, 1, 1, 0, OverloadDetector.INITIAL);
 
   /** The slow start doubles the budget in this time, which is the span of a mean delivery. */
   private static final double SLOW_START_US = 4_000_000;
 
   /** The time constant of a rising capacity: it is within a tenth of its target after 3.2 s. */
   private static final double RISE_US = 2_000_000;
+
+  /**
+   * After a fall, the capacity does not rise for two groups of pictures. Interference from another
+   * zone comes and goes within seconds, and a rendition lasts for a whole group.
+   */
+  private static final long HOLD_US = 4_000_000;
+
+  /** A smaller fall is the noise of a quantile. */
+  private static final double MIN_FALL_SHARE = 0.1;
 
   /** The capacity falls to this share of a failed load, which selects the next rendition. */
   private static final double BACKOFF_FACTOR = 0.85;
@@ -66,7 +78,7 @@ public record RadioController(
    * @param goodputKbps see {@link Delivery#getGoodputKbps}; measured or assumed
    * @param lossLevel see {@link Reception#getLossLevel}; NaN while phones cannot report it
    * @param loadKbps the bitrate that is being relayed
-   * @param provisional whether {@code goodputKbps} is assumed, and a measurement is due
+   * @param provisional whether the zone's first measurement is still due
    * @param quiet whether the cameras send so little that the load does not test the channel
    */
   record Observation(
@@ -92,9 +104,19 @@ public record RadioController(
     double startShare =
         Math.min(1, slowStartShare * Math.pow(2, observation.quiet ? 0 : risingUs / SLOW_START_US));
     double targetKbps = startShare * next.budgetShare / next.protection * observation.goodputKbps;
-    double gain = slowStartShare < 1 ? 1 : Math.min(1, risingUs / RISE_US);
+    boolean holding = nowUs - fellAtUs < HOLD_US;
+    // Top-ups grow before a load fails, so from half of the tolerable level on nothing rises.
+    double gain =
+        holding
+            ? 0
+            : Math.min(1, risingUs / RISE_US) * Math.max(0, 1 - 2 * next.overloads.meanLossLevel());
+    boolean starting = slowStartShare < 1;
+    boolean falling = !starting && targetKbps < (1 - MIN_FALL_SHARE) * capacityKbps;
     return new RadioController(
-        Math.min(targetKbps, capacityKbps + gain * (targetKbps - capacityKbps)),
+        starting
+            ? targetKbps
+            : Math.min(targetKbps, capacityKbps + gain * (targetKbps - capacityKbps)),
+        falling ? nowUs : fellAtUs,
         startShare,
         next.budgetShare,
         next.protection,
@@ -114,6 +136,7 @@ public record RadioController(
     double nextProtection = Math.min(MAX_PROTECTION, protection / Math.sqrt(factor));
     return new RadioController(
         capacityKbps,
+        fellAtUs,
         slowStartShare,
         budgetShare * factor * nextProtection / protection,
         nextProtection,
@@ -130,6 +153,7 @@ public record RadioController(
     double nextProtection = Math.min(protection, 1 / Math.sqrt(share));
     return new RadioController(
         capacityKbps,
+        fellAtUs,
         slowStartShare,
         share * nextProtection,
         nextProtection,
@@ -160,6 +184,7 @@ public record RadioController(
   static RadioController readFrom(WireReader reader) {
     return new RadioController(
         reader.readFloat32(),
+        reader.readInt64(),
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
@@ -171,6 +196,7 @@ public record RadioController(
     return overloads.writeTo(
         writer
             .writeFloat32(capacityKbps)
+            .writeInt64(fellAtUs)
             .writeFloat32(slowStartShare)
             .writeFloat32(budgetShare)
             .writeFloat32(protection)

@@ -25,6 +25,12 @@ final class Reception {
   /** If more phones than this share need top-ups, their deficits outgrow a slow downlink. */
   private static final double MAX_TOP_UP_SHARE = 0.1;
 
+  /**
+   * Top-ups that have a slot cost no video yet, and also replace requests that a flood has crowded
+   * out. At this loss level they make a load fail only if they last for two groups of pictures.
+   */
+  private static final double MAX_SERVED_LEVEL = 1.2;
+
   /** The share of the phones that may miss a segment each second: half of the 1 % that fails. */
   private static final double TOLERABLE_MISSED_SHARE = 0.005;
 
@@ -180,14 +186,17 @@ final class Reception {
    * falsely.
    */
   double getLossLevel() {
-    double tolerableShare = Math.min(MAX_TOP_UP_SHARE, PHONES_PER_SLOT * getTopUpShare());
+    double topUpShare =
+        getShare(BlockReport.Sample::toppedUp)
+            + getCorroboratedShare(unreachedTopUpCount, phoneCount);
+    double topUpLevel =
+        Math.max(
+            topUpShare / Math.max(Delivery.WEAK_QUANTILE, PHONES_PER_SLOT * getTopUpShare()),
+            Math.min(MAX_SERVED_LEVEL, topUpShare / MAX_TOP_UP_SHARE));
     long missCount = samples.stream().filter(BlockReport.Sample::missed).count();
-    return Math.max(
-        (getShare(BlockReport.Sample::toppedUp)
-                + getCorroboratedShare(unreachedTopUpCount, phoneCount))
-            / Math.max(Delivery.WEAK_QUANTILE, tolerableShare),
-        (getCorroboratedShare(missCount, phoneCount)
-                + UNREACHED_WEIGHT * getCorroboratedShare(unreachedMissCount, phoneCount))
-            / TOLERABLE_MISSED_SHARE);
+    double missedShare =
+        getCorroboratedShare(missCount, phoneCount)
+            + UNREACHED_WEIGHT * getCorroboratedShare(unreachedMissCount, phoneCount);
+    return Math.max(topUpLevel, missedShare / TOLERABLE_MISSED_SHARE);
   }
 }

@@ -156,11 +156,16 @@ final class VenuePlanner {
       delivery = delivery.scaleShares((double) zone.plan().slotCount() / plan.slotCount());
     }
     boolean spatialReuse = ZoneSchedule.hasSpatialReuse(plan, blocks);
-    delivery = replanned || !delivery.measured() ? Delivery.assumeDelivery(spatialReuse) : delivery;
+    boolean started = zone.controller().overloads().isStarted();
+    if (replanned || !delivery.measured()) {
+      Delivery assumed = Delivery.assumeDelivery(spatialReuse);
+      delivery =
+          started && nowUs - measuredFromUs < SETTLING_US ? delivery.limitTo(assumed) : assumed;
+    }
     ZoneDemands demands = ZoneDemands.sumDemands(blocks, reports, directory);
     // Without a measurement, losses count only while a new plan explains that. An outage does not.
     boolean measuring = nowUs - measuredFromUs < MEASURING_US;
-    boolean reporting = measurable || (measuring && zone.controller().overloads().isStarted());
+    boolean reporting = measurable || (measuring && started);
     RadioController controller =
         zone.controller()
             .addObservation(
@@ -175,7 +180,7 @@ final class VenuePlanner {
                             .sum()),
                     reporting ? lossLevel : Double.NaN,
                     zone.load().kbps(),
-                    measuring && !delivery.measured(),
+                    measuring && !started && !measurable,
                     quiet));
     int probeInterval =
         nowUs - measuredFromUs < SETTLING_US

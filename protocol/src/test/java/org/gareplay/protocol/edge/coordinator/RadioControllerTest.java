@@ -51,6 +51,22 @@ class RadioControllerTest {
   }
 
   @Test
+  void shouldHoldCapacityAfterFall() {
+    runFor(30, GOODPUT_KBPS, 0);
+
+    runFor(0.6, GOODPUT_KBPS / 4, 0);
+
+    assertThat(runFor(3, GOODPUT_KBPS, 0)).isEqualTo(GOODPUT_KBPS / 4);
+  }
+
+  @Test
+  void shouldNotRiseWhileLossesApproachTheLimit() {
+    runFor(30, GOODPUT_KBPS / 2, 0.6);
+
+    assertThat(runFor(30, GOODPUT_KBPS, 0.6)).isCloseTo(GOODPUT_KBPS / 2, within(1.0));
+  }
+
+  @Test
   void shouldIgnoreLossesOfOneLateSegment() {
     runFor(30, GOODPUT_KBPS, 0);
 
