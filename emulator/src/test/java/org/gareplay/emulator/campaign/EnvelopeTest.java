@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.gareplay.emulator.KnownIssueError;
 import org.gareplay.emulator.experiment.ScenarioRunner;
 import org.gareplay.emulator.simulate.Simulation;
 import org.junit.jupiter.api.Tag;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -24,29 +22,22 @@ class EnvelopeTest {
 
   /**
    * Up to seed 1,000, 294 to 299 is the range of six with the fewest phones and at least ten in
-   * each. It was chosen before any of them ran. Seed 297 has its own test.
+   * each. It was chosen before any of them ran.
    */
   @ParameterizedTest
-  @ValueSource(longs = {294, 295, 296, 298, 299})
+  @ValueSource(longs = {294, 295, 296, 297, 298, 299})
   void seedHoldsAndRecovers(long seed) throws IOException {
     SeedResult result = runSeed(seed);
 
     assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The controller keeps a rendition that one block misses",
-      withExceptions = KnownIssueError.class)
-  void seed297HoldsAndRecovers() throws IOException {
-    assertNoFailures(runSeed(297), Failure.UNRECOVERED);
-  }
-
   /** Small blocks with slow downlinks recover 18 s of video, at an edge that has few slots. */
   @Test
-  @ExpectedToFail(value = "One head is replaced late", withExceptions = KnownIssueError.class)
   void sparseVenueRecoversInTime() throws IOException {
-    assertNoFailures(runSeed(90817), Failure.FAILOVER);
+    SeedResult result = runSeed(90817);
+
+    assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
   /** Half of a block walks away, and the top rendition fails right after a cold start. */
@@ -55,12 +46,6 @@ class EnvelopeTest {
     SeedResult result = runSeed(960305);
 
     assertThat(result.failures()).as(result.formatLine()).isEmpty();
-  }
-
-  private static void assertNoFailures(SeedResult result, Failure knownFailure) {
-    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(knownFailure);
-    KnownIssueError.runAssertion(
-        () -> assertThat(result.failures()).as(result.formatLine()).isEmpty());
   }
 
   private SeedResult runSeed(long seed) throws IOException {
