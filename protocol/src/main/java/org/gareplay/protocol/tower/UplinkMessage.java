@@ -42,7 +42,8 @@ public sealed interface UplinkMessage {
       case SymbolRequest.TYPE_CODE ->
           new SymbolRequest(
               SegmentId.readFrom(reader),
-              reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
+              reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom),
+              reader.readBoolean());
       case StripeRequest.TYPE_CODE ->
           new StripeRequest(FrameBody.ReplayRequest.Part.readFrom(reader), reader.readInt64());
       case RelayReport.TYPE_CODE ->
@@ -577,19 +578,29 @@ public sealed interface UplinkMessage {
     }
   }
 
-  /** Asks for a direct download, which the edge admits from its budget or ignores. */
-  record SymbolRequest(SegmentId segment, List<Deficit> deficits) implements UplinkMessage {
+  /**
+   * Asks for a direct download, which the edge admits from its budget or ignores.
+   *
+   * @param early whether it only shortens the wait, so that a later request would still be in time
+   */
+  record SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early)
+      implements UplinkMessage {
     /** The most that an edge sends of a dependent layer: one generation of the largest size. */
     public static final int MAX_LAYER_BYTES =
         GenerationInfo.MAX_SYMBOL_COUNT * RadioProfile.MAX_FRAME_BYTES;
 
     static final int TYPE_CODE = 5;
 
+    public SymbolRequest(SegmentId segment, List<Deficit> deficits) {
+      this(segment, deficits, false);
+    }
+
     @Override
     public byte[] toBytes() {
       return segment
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(deficits, (out, deficit) -> deficit.writeTo(out))
+          .writeBoolean(early)
           .toByteArray();
     }
   }

@@ -8,6 +8,7 @@ import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
@@ -15,6 +16,7 @@ import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.testing.TestWindows;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,10 +44,10 @@ class TopUpTest {
     Set<Long> requestTimesUs = new HashSet<>();
     phone.uplinkFilter =
         message -> {
-          if (message instanceof UplinkMessage.SymbolRequest) {
+          if (message instanceof UplinkMessage.SymbolRequest request && !request.early()) {
             requestTimesUs.add(network.getNowUs());
           }
-          return message;
+          return emptyEarlyRequest(message);
         };
     startHead();
     receiveGroup(3);
@@ -53,6 +55,7 @@ class TopUpTest {
 
     assertThat(phone.listOutcomes()).hasSize(GROUP_LENGTH).containsOnly(Outcome.FULL);
     assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class))
+        .filteredOn(request -> !request.early())
         .flatMap(UplinkMessage.SymbolRequest::deficits)
         .map(Deficit::symbolCount)
         .containsExactly(3, 3, 3, 3, 3);
@@ -113,6 +116,64 @@ class TopUpTest {
         .containsExactly(5, 5, 5, 5, 5, 0, 0, 0, 0, 0);
   }
 
+  @Test
+  void shouldNotAskForSymbolsThatWindowsReplace() {
+    startHead();
+    List<TestSegment> segments = List.of(receiveSegment(12), receiveSegment(2));
+    TestWindows.encodeSymbols(segments, 9, new SplittableRandom(1)).forEach(phone::receiveFromHead);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+    assertThat(listRequestedCounts()).containsExactly(5);
+  }
+
+  @Test
+  void shouldPlayHalfAPlayoutDelayEarlyIfTheEdgeGrantsIt() {
+    startHead();
+    receiveSegment(3);
+    network.runFor(SECOND_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class))
+        .singleElement()
+        .matches(UplinkMessage.SymbolRequest::early);
+  }
+
+  @Test
+  void shouldRarelyAskEarlyAfterRefusals() {
+    phone.uplinkFilter = TopUpTest::emptyEarlyRequest;
+    startHead();
+    for (int count = 0; count < 50; count++) {
+      receiveSegment(3);
+    }
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).hasSize(50).containsOnly(Outcome.FULL);
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class))
+        .filteredOn(UplinkMessage.SymbolRequest::early)
+        .hasSizeBetween(1, 10);
+  }
+
+  /** Has the effect of a refusal. */
+  private static UplinkMessage emptyEarlyRequest(UplinkMessage message) {
+    return message instanceof UplinkMessage.SymbolRequest request && request.early()
+        ? new UplinkMessage.SymbolRequest(request.segment(), List.of(), true)
+        : message;
+  }
+
+  private List<Integer> listRequestedCounts() {
+    return phone.listUplink(UplinkMessage.SymbolRequest.class).stream()
+        .flatMap(request -> request.deficits().stream())
+        .map(Deficit::symbolCount)
+        .toList();
+  }
+
+  private TestSegment receiveSegment(int omittedCount) {
+    TestSegment segment = publishSegment();
+    phone.receiveSegment(segment, omittedCount);
+    return segment;
+  }
+
   /** Lets the phone hear a head on a full channel, which answers no feedback. */
   private void startHead() {
     network.repeatTask(
@@ -127,7 +188,7 @@ class TopUpTest {
 
   private void receiveGroup(int omittedCount) {
     for (int count = 0; count < GROUP_LENGTH; count++) {
-      phone.receiveSegment(publishSegment(), omittedCount);
+      receiveSegment(omittedCount);
     }
   }
 }

@@ -61,7 +61,7 @@ class TowerMessageTest {
             "04 01 0000004d00000005"),
         arguments(
             new UplinkMessage.SymbolRequest(SEGMENT, List.of(new Deficit(9, 3))),
-            "05 0000004d 00000005 0001 0000000000000009 0003"),
+            "05 0000004d 00000005 0001 0000000000000009 0003 00"),
         arguments(
             new UplinkMessage.StripeRequest(
                 new FrameBody.ReplayRequest.Part(SEGMENT, List.of(0, 255, 7)), 2),

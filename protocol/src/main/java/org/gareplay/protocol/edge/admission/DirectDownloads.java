@@ -18,6 +18,7 @@ import org.gareplay.protocol.edge.session.SendWindow;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -65,6 +66,9 @@ public final class DirectDownloads {
   /** Where control messages take 15 % of a tower, stripes need the rest to drain their bursts. */
   private static final double CONTROL_WEIGHT = 2;
 
+  /** Early top-ups may take this share of the bytes for live top-ups. */
+  private static final double EARLY_SHARE = 0.3;
+
   private record Request(
       long receivedAtUs, Session session, UplinkMessage.SymbolRequest message, int symbolCount) {}
 
@@ -77,6 +81,7 @@ public final class DirectDownloads {
   private final Counters counters;
   private final TokenBucket visitorAllowance = new TokenBucket();
   private final TokenBucket liveAllowance = new TokenBucket();
+  private final TokenBucket earlyAllowance = new TokenBucket();
   private final TokenBucket totalAllowance = new TokenBucket();
   private final TokenBucket recoveryAllowance = new TokenBucket();
 
@@ -154,6 +159,10 @@ public final class DirectDownloads {
 
   /** Serves a request now, or soon if a slot frees. */
   public void addRequest(long nowUs, Session session, UplinkMessage.SymbolRequest message) {
+    if (message.early()) {
+      serveEarlyRequest(nowUs, session, message);
+      return;
+    }
     if (!catalogue.isLive(nowUs, message.segment())) {
       if (catalogue.isRecovery(nowUs, message.segment())) {
         recoveryTimesUs.put(session.phoneId, nowUs);
@@ -180,6 +189,25 @@ public final class DirectDownloads {
                                     deficit -> deficit.generationId() == old.generationId())));
     if (!serveRequest(nowUs, request) && waiting.size() < MAX_WAITING_COUNT) {
       waiting.add(request);
+    }
+  }
+
+  /**
+   * Serves a request at once, if it leaves half of the slots and most of the bytes to the others.
+   */
+  private void serveEarlyRequest(long nowUs, Session session, UplinkMessage.SymbolRequest message) {
+    int symbolCount = message.deficits().stream().mapToInt(Deficit::symbolCount).sum();
+    double bytesPerSecond = EARLY_SHARE * liveBytesPerSecond;
+    if (waiting.isEmpty()
+        && transfers.isEmpty()
+        && catalogue.isLive(nowUs, message.segment())
+        && downloaders.canAdmitEarly(session.phoneId)
+        && earlyAllowance.tryTake(
+            nowUs,
+            (double) symbolCount * RadioProfile.MAX_FRAME_BYTES,
+            bytesPerSecond,
+            bytesPerSecond / 2)) {
+      serveRequest(nowUs, new Request(nowUs, session, message, symbolCount));
     }
   }
 

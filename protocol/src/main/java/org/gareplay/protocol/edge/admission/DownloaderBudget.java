@@ -136,6 +136,11 @@ public final class DownloaderBudget {
     return fitsBesideFirstHeads(phoneId, getOptionalLimit(settledLimit) - awaitedCount);
   }
 
+  /** Like {@link #canAdmitOptional(int)}, but leaves as many slots free as bursts hold. */
+  boolean canAdmitEarly(int phoneId) {
+    return canAdmitOptional(phoneId, countBurstSlots());
+  }
+
   /** Like {@link #canAdmitOptional(int)}, but with half of the reserve, until heads need it. */
   boolean canAdmitOverdue(int phoneId) {
     return fitsBesideFirstHeads(phoneId, limit - settledLimit * RESERVED_SHARE / 2);

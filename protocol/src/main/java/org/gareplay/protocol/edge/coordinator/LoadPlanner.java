@@ -30,6 +30,7 @@ final class LoadPlanner {
    *
    * @param previous the zone's schedule with the previous load
    * @param audienceShare the share of the phones that wait for saved segments
+   * @param reportCount the blocks that have reported, which they do before their phones are counted
    */
   static Load planLoad(
       ZoneSchedule previous,
@@ -37,7 +38,8 @@ final class LoadPlanner {
       ZoneDemands demands,
       RenditionRates rates,
       double towerKbps,
-      double audienceShare) {
+      double audienceShare,
+      int reportCount) {
     Delivery delivery = previous.delivery();
     double airtimeKbps = getAirtimeKbps(previous.plan(), delivery, radio);
     RadioController controller = previous.controller();
@@ -72,10 +74,10 @@ final class LoadPlanner {
             new SupplyPlanner.RadioLoad(kbps, topKbps, redundancy, neededShare, replayShare),
             towerKbps);
     int contentionPercent = supply.contentionPercent();
-    // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
+    // A full bowl carries only the pushed clip. Elsewhere, two clips share the air.
     double replayKbps =
         (Math.min(airtimeKbps / redundancy, towerKbps) - kbps)
-            / (REPLAY_SPEED * (contentionPercent == 0 ? 1 : 2));
+            / (REPLAY_SPEED * (contentionPercent == 0 && previous.hasSpatialReuse() ? 1 : 2));
     return new Load(
         live.allocations(),
         live.clipGrants(),
@@ -84,13 +86,26 @@ final class LoadPlanner {
         replayShare * capacityKbps,
         topKbps / Math.max(1, radioKbps / controller.slowStartShare()),
         topKbps / Math.max(1, towerKbps),
-        redundancy,
+        delivery.measured()
+            ? redundancy
+            : controller.getRedundancy(
+                getCautiousShare(previous, reportCount), kbps, airtimeKbps, 0),
         supply.ratio(),
         supply.factor(),
         // After misses, some of the idle turns are of more use to repair and member relays.
         (1 - contentionPercent / 200.0)
             * Math.max(MIN_OPTIONAL_SHARE * (1 - neededShare), controller.budgetShare()),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
+  }
+
+  /**
+   * Returns an assumed {@link Delivery#weakShare}, lowered for the slots of other blocks, which may
+   * be far. The airtime that the slow start withholds then carries redundancy instead of repair.
+   */
+  private static double getCautiousShare(ZoneSchedule zone, int reportCount) {
+    double ownShare = 1.0 / Math.max(1, reportCount);
+    return zone.delivery().weakShare()
+        * (ownShare + (1 - ownShare) * zone.controller().slowStartShare());
   }
 
   /** Returns the bitrate of frames that the heads can transmit in all slots together. */

@@ -12,12 +12,23 @@ final class SupplyPlanner {
   private static final double SHARED_MEDIUM_SHARE = 0.55;
 
   /**
-   * Where no two blocks send at once, requests at this rate cost less than the top-ups that they
-   * save.
+   * The share of its frames that a head in range receives. Heads recode what they hold, so the
+   * slots in range must together carry a copy, but no head need receive all of it.
+   */
+  private static final double LINK_DELIVERY = 0.55;
+
+  /** A copy reaches the air in time although a third of the stripes are late. */
+  private static final double MIN_SUPPLY_RATIO = 1.5;
+
+  /** Stripes up to this share of their allowance, a fifth of a sector, leave it room for a rush. */
+  private static final double CHEAP_TOWER_SHARE = 0.3;
+
+  /**
+   * The requests of a full channel on which top-ups have failed, or most phones would need them.
    */
   private static final int MIN_CONTENTION_PERCENT = 10;
 
-  /** Below this budget share, top-ups have failed to replace feedback even under spatial reuse. */
+  /** Below this budget share, top-ups have failed to replace feedback. */
   private static final double MIN_TOPPED_UP_BUDGET_SHARE = 0.7;
 
   /** The share at which phones may ask members although they hear heads. */
@@ -55,9 +66,7 @@ final class SupplyPlanner {
     double maxSupplyKbps =
         saturated && !windowsSupplied ? 0 : Math.min(load.topKbps, SPARE_TOWER_SHARE * towerKbps);
     return new Supply(
-        (shared && !windowsSupplied) || load.topKbps > LoadPlanner.EFFICIENCY * towerKbps
-            ? Math.min(load.redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
-            : load.redundancy,
+        getSupplyRatio(zone, load, towerKbps, shared && !windowsSupplied),
         // Misses on a channel with idle airtime suggest heads that hear too little to recode.
         Math.max(
             1,
@@ -67,12 +76,33 @@ final class SupplyPlanner {
         getContentionPercent(zone, load, shared));
   }
 
+  /**
+   * Returns the copies that the radio cannot recode, or more while they are cheap: the tower's
+   * symbols are independent and span windows at once, which shortens the wait.
+   */
+  private static double getSupplyRatio(
+      ZoneSchedule zone, RadioLoad load, double towerKbps, boolean shared) {
+    double overheardRatio = OVERHEARD_SURPLUS / zone.delivery().blockShare();
+    double minRatio =
+        Math.min(overheardRatio, Math.max(MIN_SUPPLY_RATIO, LINK_DELIVERY * overheardRatio));
+    // towerKbps is the bitrate that the tower carries at the previous ratio.
+    double cheapRatio = CHEAP_TOWER_SHARE * towerKbps * zone.load().supplyRatio() / load.kbps;
+    return Math.min(
+        shared ? Math.min(load.redundancy, overheardRatio) : load.redundancy,
+        Math.max(minRatio, cheapRatio));
+  }
+
   private static int getContentionPercent(ZoneSchedule zone, RadioLoad load, boolean shared) {
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare =
         Math.max(0, 1 - load.neededShare / (shared ? 1 : zone.delivery().medianShare()));
     boolean failing = zone.controller().budgetShare() < MIN_TOPPED_UP_BUDGET_SHARE;
-    boolean toppedUp = zone.hasSpatialReuse() && !failing;
+    boolean overloaded =
+        Allocation.isAnyShed(zone.load().allocations())
+            || load.redundancy * zone.delivery().quartileShare() < 1;
+    // Heads that miss each other's repair repeat it, so windows and top-ups serve the tail for
+    // less.
+    boolean toppedUp = !failing && (zone.hasSpatialReuse() || (!shared && !overloaded));
     int percent =
         Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, 10 * (int) (10 * spareShare * spareShare));
     return failing && load.neededShare < MAX_MEMBER_NEEDED_SHARE

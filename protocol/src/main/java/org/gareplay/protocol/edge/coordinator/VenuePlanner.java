@@ -196,7 +196,8 @@ final class VenuePlanner {
             demands,
             rates,
             getTowerKbps(measured, reports),
-            reception.getFetchingShare());
+            reception.getFetchingShare(),
+            reports.size());
     return new ZoneSchedule(
         plan, measuredFromUs, probeInterval, blocks, delivery, controller, load);
   }

@@ -54,7 +54,7 @@ public record ZoneSchedule(
   }
 
   /** Returns whether some occupied blocks transmit at the same time. */
-  boolean hasSpatialReuse() {
+  public boolean hasSpatialReuse() {
     return hasSpatialReuse(plan, blocks);
   }
 

@@ -303,7 +303,9 @@ public final class Edge implements EdgeNode {
       }
       records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
-      cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
+      if (!request.early()) {
+        cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
+      }
       directDownloads.addRequest(
           nowUs, session, cluster.scheduler.removeShedLayers(nowUs, request));
 

@@ -18,9 +18,9 @@ record ClusterPart(ZoneSchedule zone, ZoneSchedule.Block block, RadioProfile rad
     return zone.getSupplyShare(block) * zone.load().kbps();
   }
 
-  /** Returns whether phones may send requests on the radio. */
+  /** Returns whether a frame outside the turns finds idle air, or at least defers to every head. */
   boolean hasSpareAirtime() {
-    return zone.load().spare().contentionPercent() > 0;
+    return zone.load().spare().contentionPercent() > 0 || !zone.hasSpatialReuse();
   }
 
   ClusterSchedule createSchedule(int watchedMask) {

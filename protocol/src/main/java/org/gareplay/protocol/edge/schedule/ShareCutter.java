@@ -175,8 +175,8 @@ final class ShareCutter {
             Math.min(
                 chain.optionalCount,
                 chain.supplyCount + OPTIONAL_COPY_COUNT * symbolCount - symbols.size()));
-    // Symbols take tower bandwidth, and on a full channel most optional frames find no turn.
-    chain.paced = chain.supplyCount > 0 || load.spare().contentionPercent() == 0;
+    // Only a head knows which of its turns are free, but supplied symbols must not be wasted.
+    chain.paced = chain.supplyCount > 0;
     boolean manifestFollows =
         entry.record.getBody() instanceof GenerationAnnouncement announcement
             && announcement.segmentComplete();

@@ -5,6 +5,7 @@ import java.util.function.LongSupplier;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.ContentionBudget;
 import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
@@ -88,6 +89,13 @@ public final class Ladder {
   /** Returns by how much the tower may delay one head's symbols more than another's. */
   long getTowerJitterUs() {
     return Math.min(getMaxWaitUs(), towerRoundTrip.getMarginUs() / 2);
+  }
+
+  /**
+   * Returns when the heads' frames of {@code generation} count as ended, unless another arrives.
+   */
+  long getSilentAtUs(GenerationState generation) {
+    return generation.proactiveAtUs + locality.getSymbolGapUs();
   }
 
   /** Returns when the last radio request times out. The timeout grows while requests stall. */

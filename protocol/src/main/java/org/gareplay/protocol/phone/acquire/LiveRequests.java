@@ -19,7 +19,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 public final class LiveRequests {
 
   private final LocalTimer timer;
-  private final DirectRequests direct;
+  private final TopUpRequests topUps;
   private final SegmentCache cache;
 
   private final RecordRequests requests;
@@ -38,10 +38,11 @@ public final class LiveRequests {
       RecordRequests requests,
       EdgeSelector edge,
       HeadActivity heads,
-      Ladder ladder) {
+      Ladder ladder,
+      SymbolReceiver receiver) {
     fallback = new Fallback(timer, ladder, heads);
     this.timer = timer;
-    this.direct = direct;
+    topUps = new TopUpRequests(timer, ladder, edge, direct, receiver);
     this.cache = cache;
 
     this.requests = requests;
@@ -116,8 +117,13 @@ public final class LiveRequests {
           fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST,
           deadlineUs);
     } else if (!segment.isComplete(false)) {
-      direct.needSegment(segment, deadlineUs, fallback.getOutlook(needed, id));
+      topUps.needSegment(segment, deadlineUs, fallback.getOutlook(needed, id));
     }
+  }
+
+  /** Ends a pass over the needed segments. */
+  public void sendTopUpRequests() {
+    topUps.sendDueRequests();
   }
 
   /** Notes the outcome of a live segment. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.WindowSymbol;
@@ -59,7 +60,10 @@ public final class SymbolReceiver {
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final ChecksumRequests checksumRequests;
-  private final WindowDecoder windows;
+
+  /** No window spans two streams, so a symbol need not be matched against another stream's. */
+  private final Map<Integer, WindowDecoder> decodersByStreamId = new TreeMap<>();
+
   private final Consumer<GenerationState> completionListener;
   private final Deque<UnknownSymbol> unknownSymbols = new ArrayDeque<>();
   private final Map<Integer, Offences> offencesBySenderId = new HashMap<>();
@@ -82,7 +86,9 @@ public final class SymbolReceiver {
     this.cache = cache;
     this.requests = requests;
     checksumRequests = new ChecksumRequests(timer, locality, ladder);
-    windows = new WindowDecoder(engine, timer, cache, this::onWindowAttempt);
+    cache.addReferenceSource(
+        action ->
+            decodersByStreamId.values().forEach(decoder -> decoder.forEachGeneration(action)));
     this.completionListener = completionListener;
   }
 
@@ -224,7 +230,10 @@ public final class SymbolReceiver {
     generation.progressAtUs = timer.getNowUs();
     timer.scheduleTimer(timer.getNowUs() + locality.getSymbolGapUs());
     decodeGeneration(generation, buffer);
-    windows.onSymbolAdded();
+    WindowDecoder decoder = findDecoder(generation);
+    if (decoder != null) {
+      decoder.onSymbolAdded();
+    }
   }
 
   private void addWindowSymbol(GenerationState newest, WindowSymbol symbol, UnknownSymbol frame) {
@@ -232,7 +241,14 @@ public final class SymbolReceiver {
       cache.activateGeneration(newest);
       newest.progressAtUs = timer.getNowUs();
     }
-    WindowDecoder.AddResult result = windows.addSymbol(newest, symbol);
+    WindowDecoder.AddResult result =
+        symbol.span() <= newest.completeSpan
+            ? WindowDecoder.AddResult.CONSUMED
+            : decodersByStreamId
+                .computeIfAbsent(
+                    newest.segment.id.streamId(),
+                    unused -> new WindowDecoder(engine, timer, cache, this::onWindowAttempt))
+                .addSymbol(newest, symbol);
     if (result == WindowDecoder.AddResult.MALFORMED) {
       counters.increment("symbols_malformed");
     } else if (result == WindowDecoder.AddResult.RECORDS_MISSING) {
@@ -242,6 +258,20 @@ public final class SymbolReceiver {
               new FrameBody.Data(data.generationId(), data.bytes(), data.offset(), data.length()),
               frame.senderId,
               frame.receivedAtUs));
+    }
+  }
+
+  private @Nullable WindowDecoder findDecoder(GenerationState generation) {
+    return decodersByStreamId.get(generation.segment.id.streamId());
+  }
+
+  /** See {@link WindowDecoder#subtractSymbols}. The generations belong to one stream. */
+  void subtractWindowSymbols(
+      Map<GenerationState, Integer> deficits, Predicate<GenerationState> filter) {
+    WindowDecoder decoder =
+        deficits.isEmpty() ? null : findDecoder(deficits.keySet().iterator().next());
+    if (decoder != null) {
+      decoder.subtractSymbols(deficits, filter);
     }
   }
 
@@ -270,7 +300,10 @@ public final class SymbolReceiver {
       }
       cache.storeContent(generation, content);
       completionListener.accept(generation);
-      windows.onGenerationCompleted();
+      WindowDecoder decoder = findDecoder(generation);
+      if (decoder != null) {
+        decoder.onGenerationCompleted();
+      }
     }
   }
 
@@ -297,7 +330,8 @@ public final class SymbolReceiver {
 
   /** Brings the deficits up to date with the window symbols that have arrived. */
   public void updateDeficits() {
-    windows.onTimer();
+    decodersByStreamId.values().forEach(WindowDecoder::onTimer);
+    decodersByStreamId.values().removeIf(WindowDecoder::isEmpty);
   }
 
   /** Requests checksums, expires held symbols and offences, and selects the head to exclude. */

@@ -1,11 +1,14 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.gareplay.codec.SymbolFormat;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.collection.LongMap;
@@ -98,14 +101,38 @@ final class WindowDecoder {
     this.timer = timer;
     this.cache = cache;
     this.listener = listener;
-    cache.addReferenceSource(
-        action -> windows.forEach(window -> window.generations.forEach(action)));
+  }
+
+  boolean isEmpty() {
+    return windows.isEmpty();
+  }
+
+  void forEachGeneration(Consumer<GenerationState> action) {
+    windows.forEach(window -> window.generations.forEach(action));
+  }
+
+  /**
+   * Lowers the {@code deficits} of the generations that {@code filter} accepts by the window
+   * symbols that depend on no other incomplete generation.
+   */
+  void subtractSymbols(Map<GenerationState, Integer> deficits, Predicate<GenerationState> filter) {
+    deficits.replaceAll(
+        (generation, deficit) -> deficit + (filter.test(generation) ? generation.surplusCount : 0));
+    for (Window window : windows) {
+      int freeCount = dependsOnlyOn(window, deficits.keySet()) ? window.getSymbolCount() : 0;
+      for (int index = window.span - 1; index >= 0 && freeCount > 0; index--) {
+        GenerationState generation = window.generations.get(index);
+        Integer deficit = deficits.get(generation);
+        if (deficit != null && filter.test(generation)) {
+          deficits.put(generation, Math.max(0, deficit - freeCount));
+          freeCount -= deficit;
+        }
+      }
+    }
   }
 
   AddResult addSymbol(GenerationState newest, WindowSymbol symbol) {
-    if (symbol.span() <= newest.completeSpan) {
-      return AddResult.CONSUMED;
-    }
+
     if (symbol.span() > WindowSymbol.MAX_SPAN) {
       return AddResult.MALFORMED;
     }
@@ -300,7 +327,7 @@ final class WindowDecoder {
     }
   }
 
-  private static boolean dependsOnlyOn(Window window, List<GenerationState> unknowns) {
+  private static boolean dependsOnlyOn(Window window, Collection<GenerationState> unknowns) {
     for (GenerationState generation : window.generations) {
       if (!generation.complete && !unknowns.contains(generation)) {
         return false;

@@ -175,7 +175,7 @@ public final class Phone implements PhoneNode {
             receiver);
     headRepair = new HeadRepair(timer, locality, sender, edge, cache, records, direct, headRelay);
     LiveRequests liveRequests =
-        new LiveRequests(timer, direct, cache, requests, edge, heads, ladder);
+        new LiveRequests(timer, direct, cache, requests, edge, heads, ladder, receiver);
     live =
         new LivePlayout(
             listener,

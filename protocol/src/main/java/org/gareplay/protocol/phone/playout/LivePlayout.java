@@ -193,6 +193,7 @@ public final class LivePlayout {
     if (cursor != null) {
       cursor.advance(informedAtUs, reportedFromUs, this::reportOutcome);
       cursor.declareNeeds(requests);
+      requests.sendTopUpRequests();
     } else if (streamName != null) {
       requests.needDirectory(records.getDirectory().version());
     }

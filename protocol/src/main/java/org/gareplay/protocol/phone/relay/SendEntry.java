@@ -40,8 +40,9 @@ final class SendEntry {
   }
 
   /**
-   * Returns whether this goes before an {@code older} entry. Optional frames leave newest first.
-   * The generations of one segment alternate, which spreads a burst of loss over them, and so do
+   * Returns whether this goes before an {@code older} entry. Optional frames leave newest first,
+   * but those of a complete generation before the others, because only they can span a window. The
+   * generations of one segment alternate, which spreads a burst of loss over them, and so do
    * requests.
    */
   boolean precedes(SendEntry older) {
@@ -49,7 +50,8 @@ final class SendEntry {
       return priority.compareTo(older.priority) < 0;
     }
     return priority == Priority.OPTIONAL
-        || (sentSequence < older.sentSequence
+        ? generation.complete || !older.generation.complete
+        : (sentSequence < older.sentSequence
             && (!isLiveQuota() || generation.segment == older.generation.segment));
   }
 }

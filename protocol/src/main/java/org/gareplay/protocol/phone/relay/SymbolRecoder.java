@@ -24,6 +24,12 @@ final class SymbolRecoder {
   /** A generation this near its deadline is left out: phones that miss it would lose the symbol. */
   private static final long MIN_REMAINING_US = 600_000;
 
+  /**
+   * The share of a complete generation's frames that span no earlier segment. Most phones have
+   * decoded it when a head has, but one that has given up an earlier segment can use only these.
+   */
+  private static final double INNER_SHARE = 0.25;
+
   private final ContentEngine engine;
   private final LocalTimer timer;
   private final SplittableRandom random;
@@ -75,7 +81,7 @@ final class SymbolRecoder {
     Collections.reverse(run);
     List<GenerationInfo> window = new ArrayList<>();
     List<SymbolEncoder> terms = new ArrayList<>();
-    boolean inner = random.nextBoolean();
+    boolean inner = random.nextDouble() < INNER_SHARE;
     for (GenerationState earlier : run) {
       window.add(0, earlier.info);
       boolean fits =

@@ -72,6 +72,25 @@ class DirectDownloadsTest {
   }
 
   @Test
+  void shouldGrantEarlyRequestsHalfOfTheSlotsAndNeverQueueThem() {
+    double slotCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
+    downloaders.setLimits(slotCount, slotCount);
+    UplinkMessage.SymbolRequest request = createRequest(live, 1, 2);
+    for (int phoneId = 0; phoneId < 3; phoneId++) {
+      downloads.addRequest(
+          nowUs,
+          TestHeads.createSession(phoneId),
+          new UplinkMessage.SymbolRequest(request.segment(), request.deficits(), true));
+    }
+    downloads.serveRequests(nowUs + TICK_US, false);
+    assertThat(downloaders.holdsSlot(1)).isTrue();
+    assertThat(downloaders.holdsSlot(2)).isFalse();
+
+    addRequest(2, live, 2);
+    assertThat(downloaders.holdsSlot(2)).isTrue();
+  }
+
+  @Test
   void shouldDropRequestWhoseAnswerWouldBeLate() {
     addRequest(0, live, 1);
 

@@ -268,7 +268,7 @@ class RateControlTest {
     venue.towerKbps = block -> block == 7 ? 700 : 100_000;
     venue.runFor(SETTLED_US);
 
-    assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) (SUFFICIENT_SHARE * 700 * BLOCK_COUNT));
+    assertSuppliedWithin(700 * BLOCK_COUNT);
   }
 
   @Test
@@ -319,7 +319,7 @@ class RateControlTest {
     venue.towerKbps = block -> 700;
     venue.runFor(SETTLED_US);
 
-    assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) (SUFFICIENT_SHARE * 700 * BLOCK_COUNT));
+    assertSuppliedWithin(700 * BLOCK_COUNT);
   }
 
   @Test
@@ -365,8 +365,26 @@ class RateControlTest {
   }
 
   @Test
+  void shouldSupplyOnlyWhatHeadsCannotRecodeUnlessTheTowerIsIdle() {
+    assertThat(getZone().load().supplyRatio()).isEqualTo(getZone().load().redundancy());
+
+    venue.towerKbps = block -> 2000;
+
+    assertThat(venue.runFor(SETTLED_US)).containsOnly(TOP_KBPS);
+    assertThat(getZone().load().supplyRatio()).isBetween(1.5, 0.7 * getZone().load().redundancy());
+  }
+
+  @Test
+  void shouldKeepContentionOpenWhileLayersAreShed() {
+    venue.setDelivery(0.01);
+    venue.runFor(SETTLED_US);
+
+    assertThat(getZone().load().spare().contentionPercent()).isPositive();
+  }
+
+  @Test
   void shouldGrantContentionOnlyFromSpareAirtime() {
-    assertThat(getZone().load().spare().contentionPercent()).isEqualTo(10);
+    assertThat(getZone().load().spare().contentionPercent()).isZero();
 
     venue.setDelivery(0.9);
     venue.runFor(SECOND_US);
@@ -458,6 +476,13 @@ class RateControlTest {
     addSegments(starting, 1_000_000);
 
     assertThat(starting.runFor(5 * SECOND_US)).isSorted().endsWith(TOP_KBPS);
+  }
+
+  private void assertSuppliedWithin(int towerKbps) {
+    Load load = getZone().load();
+    assertThat(venue.getLiveKbps(0)).isBetween(1600, TOP_KBPS - 1);
+    assertThat(load.supplyRatio()).isGreaterThanOrEqualTo(1.5);
+    assertThat(load.kbps() * load.supplyRatio() * load.supplyFactor()).isLessThan(towerKbps);
   }
 
   private void setProbedSamples(int slower, int planned, int faster) {

@@ -131,8 +131,8 @@ class ShareCutterTest {
 
   /** With a slot of a long round, the tower supplies optional symbols too. */
   @ParameterizedTest
-  @CsvSource({"1, 50, false", "1, 0, true", "30, 50, true"})
-  void shouldPaceOptionalFramesOnlyWithSymbolsOrOnFullChannel(
+  @CsvSource({"1, 50, false", "1, 0, false", "30, 50, true"})
+  void shouldPaceOptionalFramesOnlyWithSymbols(
       int slotCount, int contentionPercent, boolean expectedPaced) {
     ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
     TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
