@@ -71,9 +71,10 @@ final class Encoder implements FrameSource, AutoCloseable {
     // A rate buffer of 250 ms bounds the key frame, and thereby the key layer.
     arguments.addAll(
         formatArguments(
-            "-c:v libx264 -preset veryfast -threads %d -g %d -sc_threshold 0 -bf 0"
+            "-c:v libx264 -preset %s -threads %d -g %d -sc_threshold 0 -bf 0"
                 + " -color_range tv -colorspace bt709 -color_primaries bt709 -color_trc bt709"
                 + " -b:v %dk -maxrate %<dk -bufsize %dk -x264-params repeat-headers=1",
+            format.draft() ? "ultrafast" : "veryfast",
             Math.min(threadCount, MAX_THREAD_COUNT),
             format.stream().gopMs() * framesPerSecond / 1000,
             kbps,

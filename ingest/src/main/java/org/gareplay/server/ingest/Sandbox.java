@@ -84,7 +84,9 @@ final class Sandbox {
         .command()
         .addAll(
             FfmpegProcess.formatArguments(
-                "-Xmx32m -Xlog:disable -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -cp"));
+                "-Xmx32m -Xlog:disable -XX:+UseSerialGC -Xint -XX:-UsePerfData"
+                    // Without this property, JNA starts ldconfig to find libraries.
+                    + " -Djna.platform.library.path=/usr/lib -cp"));
     builder
         .command()
         .add(findCodeSource(Sandbox.class) + File.pathSeparator + findCodeSource(Native.class));

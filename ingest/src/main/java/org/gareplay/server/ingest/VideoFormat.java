@@ -12,8 +12,10 @@ import org.gareplay.media.StreamFormat;
  *
  * @param width the top rendition's width in pixels
  * @param maxFramesPerSecond 30 halves a source's rate of 50 or 60, and 60 keeps it
+ * @param draft whether encoding takes a third of the CPU time, and about 3 dB of quality
  */
-public record VideoFormat(int width, int height, StreamFormat stream, int maxFramesPerSecond) {
+public record VideoFormat(
+    int width, int height, StreamFormat stream, int maxFramesPerSecond, boolean draft) {
   public static final int MIN_KBPS = 200;
   public static final int MAX_KBPS = 40_000;
   public static final int AUDIO_KBPS = 96;
@@ -49,6 +51,10 @@ public record VideoFormat(int width, int height, StreamFormat stream, int maxFra
     }
   }
 
+  public VideoFormat(int width, int height, StreamFormat stream, int maxFramesPerSecond) {
+    this(width, height, stream, maxFramesPerSecond, /* draft= */ false);
+  }
+
   /** Has at most 30 frames per second. */
   public VideoFormat(int width, int height, StreamFormat stream) {
     this(width, height, stream, BASE_FRAMES_PER_SECOND);
@@ -74,7 +80,11 @@ public record VideoFormat(int width, int height, StreamFormat stream, int maxFra
                 (portrait ? height : width) / sourceWidth,
                 (portrait ? width : height) / sourceHeight));
     return new VideoFormat(
-        scaleSide(sourceWidth, scale), scaleSide(sourceHeight, scale), stream, maxFramesPerSecond);
+        scaleSide(sourceWidth, scale),
+        scaleSide(sourceHeight, scale),
+        stream,
+        maxFramesPerSecond,
+        draft);
   }
 
   int getWidth(int rendition) {

@@ -32,7 +32,12 @@ import org.slf4j.LoggerFactory;
 final class UploadJob {
   private static final Logger logger = LoggerFactory.getLogger(UploadJob.class);
   private static final VideoFormat PREVIEW_FORMAT =
-      new VideoFormat(480, 270, new StreamFormat(2000, 2000, List.of(500)));
+      new VideoFormat(
+          480,
+          270,
+          new StreamFormat(2000, 2000, List.of(800)),
+          /* maxFramesPerSecond= */ 30,
+          /* draft= */ true);
 
   /** A file that ends each transcoder must leave the queue. */
   private static final int MAX_ATTEMPT_COUNT = 5;
