@@ -146,15 +146,7 @@ public final class OriginBenchmark {
   }
 
   private void measureBackup() throws Exception {
-    measureAction(
-        "stop of all replicas",
-        1,
-        index -> {
-          Arrays.stream(origins.processes).forEach(Process::destroy);
-          for (Process process : origins.processes) {
-            process.waitFor();
-          }
-        });
+    measureAction("stop of all replicas", 1, index -> origins.stopReplicas());
     for (String command :
         List.of(
             "match backup --data origin-0 backup",

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.venue.Ticket;
@@ -61,6 +62,8 @@ final class OriginProcesses implements AutoCloseable {
       if (processes[id] != null) {
         processes[id].destroyForcibly().waitFor();
       }
+    }
+    for (int id : ids) {
       processes[id] = startCommand("origin --id " + id + " --data origin-" + id);
     }
     for (int id : ids) {
@@ -74,6 +77,14 @@ final class OriginProcesses implements AutoCloseable {
           }
         }
       }
+    }
+  }
+
+  /** Sends SIGTERM to all replicas together, so that they seal their logs. */
+  void stopReplicas() throws InterruptedException {
+    Arrays.stream(processes).forEach(Process::destroy);
+    for (Process process : processes) {
+      process.waitFor();
     }
   }
 

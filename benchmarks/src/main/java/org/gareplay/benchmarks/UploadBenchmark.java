@@ -45,7 +45,7 @@ public final class UploadBenchmark {
   private final double spreadS;
   private final ScheduledExecutorService threads;
   private final List<Double> liveLagsMs = new CopyOnWriteArrayList<>();
-  private boolean missed;
+  private final Report report = new Report();
 
   private UploadBenchmark(OriginProcesses origins, int fanCount, double spreadS) {
     this.origins = origins;
@@ -66,7 +66,7 @@ public final class UploadBenchmark {
         benchmark.threads.shutdownNow();
       }
     }
-    System.exit(benchmark.missed ? 1 : 0);
+    System.exit(benchmark.report.hasMiss() ? 1 : 0);
   }
 
   private void runBenchmark() throws Exception {
@@ -91,17 +91,19 @@ public final class UploadBenchmark {
             threads.schedule(() -> sendUpload(ticket, recording), delayMs, TimeUnit.MILLISECONDS));
       }
       int storedCount = awaitTransfers(transfers);
-      checkLimit("uploads that failed", fanCount - storedCount, 0);
+      report.checkLimit("uploads that failed", fanCount - storedCount, 0);
       double busyApprovalS = measureApproval(startNs);
       awaitPendingCount(storedCount - 1, startNs);
-      checkLimit(
+      report.checkLimit(
           "last preview after the last fan, s",
           getElapsedS(startNs) - spreadS,
           MAX_PREVIEW_DELAY_S);
-      checkLimit("approval to video during the rush, s", busyApprovalS, MAX_APPROVAL_S);
-      checkLimit("approval to video afterwards, s", measureApproval(startNs), MAX_APPROVAL_S);
-      checkLimit("longest live lag, ms", printLiveLag("during the uploads"), MAX_LIVE_LAG_MS);
-      checkLimit("withheld live segments", camera.getWithheldCount(), 0);
+      report.checkLimit("approval to video during the rush, s", busyApprovalS, MAX_APPROVAL_S);
+      report.checkLimit(
+          "approval to video afterwards, s", measureApproval(startNs), MAX_APPROVAL_S);
+      report.checkLimit(
+          "longest live lag, ms", printLiveLag("during the uploads"), MAX_LIVE_LAG_MS);
+      report.checkLimit("withheld live segments", camera.getWithheldCount(), 0);
     }
   }
 
@@ -221,17 +223,6 @@ public final class UploadBenchmark {
         Samples.computeQuantile(samples, 0.99),
         maximum);
     return maximum;
-  }
-
-  private void checkLimit(String name, double value, double limit) {
-    missed |= value > limit;
-    System.out.printf(
-        Locale.ROOT,
-        "%-40s %7.1f  limit %6.0f  %s%n",
-        name,
-        value,
-        limit,
-        value > limit ? "MISS" : "ok");
   }
 
   private static double getElapsedS(long startNs) {

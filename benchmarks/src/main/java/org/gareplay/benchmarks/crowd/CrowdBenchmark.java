@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gareplay.benchmarks.Report;
 import org.gareplay.benchmarks.crowd.Deployment.Server;
 import org.gareplay.benchmarks.crowd.Event.Kind;
 import org.gareplay.benchmarks.crowd.HistoryChecker.Period;

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.benchmarks.Report;
 import org.gareplay.benchmarks.crowd.Deployment.Server;
 import org.gareplay.benchmarks.crowd.Event.Kind;
 import org.gareplay.benchmarks.crowd.HistoryChecker.Period;

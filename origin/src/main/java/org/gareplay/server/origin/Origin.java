@@ -14,6 +14,7 @@ import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.CarriedAccess;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.EntrySummaries;
 import org.gareplay.server.origin.entry.MatchEntry;
 import org.gareplay.server.origin.entry.Signer;
 import org.gareplay.server.origin.entry.Upload;
@@ -95,7 +96,11 @@ public final class Origin {
             new SplittableRandom(config.randomSeed()).nextLong() + 4 * nowUs + config.replicaId());
     context =
         new ReplicaContext(
-            new ReplicaConfig(config.replicaId(), config.replicaCount(), config.startMode()),
+            new ReplicaConfig(
+                config.replicaId(),
+                config.replicaCount(),
+                config.startMode(),
+                config.blockEntryCount()),
             disk,
             syncQueue,
             host,
@@ -416,7 +421,15 @@ public final class Origin {
   private final class LogListener implements ReplicatedLog.Listener {
     @Override
     public void applyEntry(int index, byte[] payload) {
-      MatchEntry entry = MatchEntry.parseEntry(payload, state.getSigner());
+      applyEntry(index, MatchEntry.parseEntry(payload, state.getSigner()));
+    }
+
+    @Override
+    public ReplicatedLog.SummaryCodec createSummaryCodec() {
+      return new EntrySummaries(this::applyEntry);
+    }
+
+    private void applyEntry(int index, MatchEntry entry) {
       state.applyEntry(index, entry);
       accessBackup.addChange(entry.change());
       entry.peaks().forEach(peaks::applyPeak);

@@ -9,6 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.OperationHistory.Step;
@@ -55,7 +56,21 @@ class LinearizabilityTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void shouldGiveALinearizableHistory(int seed) {
-    cluster = new VirtualCluster(3, seed);
+    checkHistory(new VirtualCluster(3, seed));
+  }
+
+  static IntStream listCompactionSeeds() {
+    return IntStream.range(0, Integer.getInteger("linearizability.seeds", 10));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCompactionSeeds")
+  void shouldGiveALinearizableHistoryWhileLogsAreCompacted(int seed) {
+    checkHistory(new VirtualCluster(3, 1_000_000 + seed, StreamFormat.BASIC, 2 + seed % 20));
+  }
+
+  private void checkHistory(VirtualCluster newCluster) {
+    cluster = newCluster;
     cluster.advanceMs(3000);
     for (int index = 0; index < OBJECT_COUNT; index++) {
       clips.add(new OperationHistory<>(ABSENT));

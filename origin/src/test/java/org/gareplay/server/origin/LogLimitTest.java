@@ -24,13 +24,13 @@ class LogLimitTest {
     try (VirtualCluster cluster = new VirtualCluster(1, 1)) {
       cluster.advanceMs(3000);
       cluster.crashNode(0);
-      appendEmptyEntries(cluster, 2_000_000);
+      appendEmptyEntries(cluster, 5_000_000);
       cluster.restartNode(VirtualCluster.EDGE, StartMode.NORMAL);
       cluster.restartNode(PUBLISHER, StartMode.NORMAL);
       cluster.startNode(0);
 
       cluster.assertPublishesNothing();
-      assertThat(cluster.getProblem(0)).contains("limit of 2000000 entries");
+      assertThat(cluster.getProblem(0)).contains("limit of 5000000 entries");
       assertThat(cluster.edge.timelinesByArrivalUs).isNotEmpty();
       cluster.feed.fetchSegment(cluster.acknowledged.get(0).segment());
       cluster.executeCommand(0, new Command.SetStreamTitle("live", "Main")).requireOk();
@@ -87,7 +87,12 @@ class LogLimitTest {
     for (int index = (int) status.appliedIndex() + 1; index <= lastIndex; index++) {
       // Version, durable size and type; position and commit index; no attachment and no payload.
       WireWriter record = new WireWriter().writeInt8(1).writeInt64(0).writeInt8(2);
-      record.writeInt32(status.term()).writeInt32(index).writeInt32(0).writeInt8(0).writeInt32(0);
+      record
+          .writeInt32(status.term())
+          .writeInt32(index)
+          .writeInt32(index - 1)
+          .writeInt8(0)
+          .writeInt32(0);
       frames.writeBytes(Frames.encodeFrame(record.toByteArray()));
     }
     cluster.nodes.get(0).disk.appendBytes("log", frames.toByteArray());

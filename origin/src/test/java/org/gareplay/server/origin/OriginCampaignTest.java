@@ -52,6 +52,13 @@ class OriginCampaignTest {
     runCampaign(seed, seed % 4 < 2, true);
   }
 
+  /** Each replica compacts its log every few entries, so any fault can interrupt that. */
+  @ParameterizedTest
+  @MethodSource("listExclusionSeeds")
+  void shouldLoseNothingWhileLogsAreCompacted(int seed) {
+    runCampaign(1_000_000 + seed, seed % 4 < 2, seed % 3 > 0, 2 + seed % 20);
+  }
+
   @Test
   void shouldRepeatEveryMessageForTheSameSeed() {
     assertThat(runCampaign(7, true))
@@ -64,8 +71,13 @@ class OriginCampaignTest {
   }
 
   private static byte[] runCampaign(int seed, boolean refusingConnections, boolean disksFail) {
+    return runCampaign(seed, refusingConnections, disksFail, VirtualCluster.BLOCK_ENTRY_COUNT);
+  }
+
+  private static byte[] runCampaign(
+      int seed, boolean refusingConnections, boolean disksFail, int blockEntryCount) {
     StreamFormat format = seed % 2 == 0 ? StreamFormat.BASIC : VirtualCluster.SHORT_FORMAT;
-    try (VirtualCluster cluster = new VirtualCluster(3, seed, format)) {
+    try (VirtualCluster cluster = new VirtualCluster(3, seed, format, blockEntryCount)) {
       cluster.refusingConnections = refusingConnections;
       cluster.nodes.forEach(node -> node.clockDriftPpm = cluster.random.nextInt(-50, 51));
       List<String> clipNames = new ArrayList<>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.entry.EntrySummaries;
 import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
@@ -61,6 +62,11 @@ class ProposalLimitTest implements ReplicatedLog.Listener {
   @Override
   public void applyEntry(int index, byte[] payload) {
     appliedCount++;
+  }
+
+  @Override
+  public ReplicatedLog.SummaryCodec createSummaryCodec() {
+    return new EntrySummaries((index, entry) -> appliedCount++);
   }
 
   @Override

@@ -38,6 +38,7 @@ import org.gareplay.server.origin.replica.OriginConfig;
 import org.gareplay.server.origin.replica.OriginHost;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherHost;
+import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.replication.StartMode;
 
@@ -50,6 +51,11 @@ final class VirtualCluster implements AutoCloseable {
   static final byte[] SIGNING_KEY = new byte[32];
   static final int PLAYOUT_DELAY_MS = 2000;
   static final StreamFormat SHORT_FORMAT = new StreamFormat(200, 1000, List.of(4000, 2000));
+
+  /** {@code -Dorigin.block=8} makes every test compact its logs many times. */
+  static final int BLOCK_ENTRY_COUNT =
+      Integer.getInteger("origin.block", ReplicaConfig.BLOCK_ENTRY_COUNT);
+
   static final int PUBLISHER = 3;
   static final int EDGE = 4;
 
@@ -319,6 +325,7 @@ final class VirtualCluster implements AutoCloseable {
 
   private final int replicaCount;
   private final long seed;
+  private final int blockEntryCount;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeUs).thenComparingLong(Event::sequence));
@@ -333,6 +340,11 @@ final class VirtualCluster implements AutoCloseable {
   }
 
   VirtualCluster(int replicaCount, long seed, StreamFormat format) {
+    this(replicaCount, seed, format, BLOCK_ENTRY_COUNT);
+  }
+
+  VirtualCluster(int replicaCount, long seed, StreamFormat format, int blockEntryCount) {
+    this.blockEntryCount = blockEntryCount;
     this.format = format;
     this.replicaCount = replicaCount;
     this.seed = seed;
@@ -361,7 +373,15 @@ final class VirtualCluster implements AutoCloseable {
     } else if (id < PUBLISHER) {
       node.origin =
           new Origin(
-              new OriginConfig(id, replicaCount, SIGNING_KEY, PLAYOUT_DELAY_MS, 5000, mode, seed),
+              new OriginConfig(
+                  id,
+                  replicaCount,
+                  SIGNING_KEY,
+                  PLAYOUT_DELAY_MS,
+                  5000,
+                  mode,
+                  seed,
+                  blockEntryCount),
               node,
               node.disk,
               node.getLocalUs());

@@ -31,23 +31,35 @@ final class BlobFiles {
   private final Map<BlobId, Long> unsyncedWrites = new HashMap<>();
 
   private long writeCount;
+  private int adoptingCount;
 
-  /** A power loss may revert a rename, so a valid unsynced file may be a confirmed copy. */
   BlobFiles(ReplicaContext context) {
     this.context = context;
     disk = context.getDisk();
-    for (String name : disk.listFiles()) {
-      if (name.startsWith(UNSYNCED_PREFIX) && name.matches(UNSYNCED_PREFIX + "[0-9a-f]{16}")) {
-        long hash = HexFormat.fromHexDigitsToLong(name.substring(UNSYNCED_PREFIX.length()));
-        BlobId id = new BlobId(hash, (int) Math.min(disk.getSize(name), BlobId.MAX_FILE_BYTES));
-        if (readValidFile(id, name) == null) {
-          disk.deleteFile(name);
-        } else {
-          disk.rewriteFile(name, 0);
-          renameAfterSync(id);
-        }
-      }
+  }
+
+  /**
+   * A power loss may revert a rename, so an earlier run's valid unsynced file may be a confirmed
+   * copy. It is found at its first use, because listing millions of files would delay the start.
+   */
+  private void adoptUnsyncedFile(BlobId id) {
+    String name = getUnsyncedName(id);
+    if (disk.getSize(name) == 0) {
+      return;
     }
+    if (readValidFile(id, name) == null) {
+      disk.deleteFile(name);
+    } else {
+      disk.rewriteFile(name, 0);
+      renameAfterSync(id);
+      adoptingCount++;
+      context.runAfterSync(() -> adoptingCount--);
+    }
+  }
+
+  /** Returns whether an earlier run's file may still exist only in the page cache. */
+  boolean isAdoptingFiles() {
+    return adoptingCount > 0;
   }
 
   static byte[] encodeFile(long hash, List<byte[]> parts) {
@@ -137,6 +149,9 @@ final class BlobFiles {
   }
 
   private String getCurrentName(BlobId id) {
+    if (!unsyncedWrites.containsKey(id)) {
+      adoptUnsyncedFile(id);
+    }
     return unsyncedWrites.containsKey(id) ? getUnsyncedName(id) : id.getFileName();
   }
 

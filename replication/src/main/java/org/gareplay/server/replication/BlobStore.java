@@ -111,7 +111,12 @@ final class BlobStore {
 
   void onEntryApplied(BlobId id) {
     stagedBlobs.remove(id);
-    if (files.getSize(id) != id.fileBytes()) {
+    checkFile(id);
+  }
+
+  /** Schedules the repair of a committed entry's file if it is missing or truncated. */
+  void checkFile(BlobId id) {
+    if (files.getSize(id) != id.fileBytes() && !unavailableBlobs.contains(id)) {
       missingBlobs.add(id);
     }
   }
@@ -183,7 +188,8 @@ final class BlobStore {
     if (files.getSize(id) > 0
         && !missingBlobs.contains(id)
         && !unavailableBlobs.contains(id)
-        && store.hasCommittedEntry(id)) {
+        && !stagedBlobs.containsKey(id)
+        && !store.hasUncommittedEntry(id)) {
       startRepair(id);
     }
     return id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray();
@@ -271,6 +277,7 @@ final class BlobStore {
   boolean isRepaired() {
     return !isFetching()
         && unsyncedRepairCount == 0
+        && !files.isAdoptingFiles()
         && unavailableBlobs.stream().allMatch(this::isAbsentEverywhere);
   }
 

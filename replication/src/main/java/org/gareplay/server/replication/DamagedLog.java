@@ -113,7 +113,7 @@ final class DamagedLog {
   /** Like {@link #getDamage}, but no log of the same term reaches an unreadable end. */
   LogDamage getPossibleDamage() {
     return endUnreadable
-        ? new LogDamage(committed, new LogPosition(end.term(), RaftDriver.LOG_CAPACITY))
+        ? new LogDamage(committed, new LogPosition(end.term(), RaftCodec.MAX_INDEX))
         : getDamage();
   }
 }

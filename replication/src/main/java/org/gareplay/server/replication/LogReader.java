@@ -73,9 +73,15 @@ final class LogReader {
   private long unreadableEnd;
 
   LogReader(Disk disk, String name) {
+    this(disk, name, 0, disk.getSize(name));
+  }
+
+  /** Reads only from {@code startOffset} to {@code endOffset}. */
+  LogReader(Disk disk, String name, long startOffset, long endOffset) {
     this.disk = disk;
     this.name = name;
-    size = disk.getSize(name);
+    offset = startOffset;
+    size = endOffset;
   }
 
   /** Returns null at the end of the file. */

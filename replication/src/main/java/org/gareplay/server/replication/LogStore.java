@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
@@ -42,7 +43,8 @@ final class LogStore implements RaftStore {
 
   private final ReplicaContext context;
   private final Disk disk;
-  private final List<LogEntry> entries = new ArrayList<>();
+  private final EntryIndex entries;
+  private final CompactedLog compacted;
   private final ArrayDeque<DeferredAction> deferredActions = new ArrayDeque<>();
   private final Exclusions exclusions = new Exclusions();
   private final ArrayDeque<byte[]> loadedNotes = new ArrayDeque<>();
@@ -67,6 +69,8 @@ final class LogStore implements RaftStore {
   LogStore(ReplicaContext context) {
     this.context = context;
     disk = context.getDisk();
+    entries = new EntryIndex(disk);
+    compacted = new CompactedLog(disk, entries);
     ReplicaConfig config = context.getConfig();
     trusted = config.startMode() == StartMode.NEW_CLUSTER;
     try {
@@ -92,7 +96,7 @@ final class LogStore implements RaftStore {
       // The peers copy this log, and must not wait for the files that a partial backup lacks.
       // The short marker of 1b9a51d0 may lie beside a log that has been in use since its restore.
       if (disk.getSize(DirectoryMarkers.RESTORED_FILE) == Long.BYTES) {
-        advanceCommitIndex(entries.size());
+        advanceCommitIndex(getLastIndex());
       }
     }
     writeState();
@@ -100,8 +104,15 @@ final class LogStore implements RaftStore {
 
   /** Loads the valid prefix, and returns false if data that was once durable is missing from it. */
   private boolean loadRecords() {
-    LogReader reader = new LogReader(disk, FILE_NAME);
-    long provenBytes = 0;
+    compacted.loadBlocks(exclusions);
+    commitIndex = compacted.getLastIndex();
+    writtenBytes = entries.getEndOffset(compacted.getLastIndex());
+    LogReader.State compactedState = compacted.getLoadedState();
+    if (compactedState != null) {
+      loadState(compactedState);
+    }
+    LogReader reader = new LogReader(disk, FILE_NAME, writtenBytes, disk.getSize(FILE_NAME));
+    long provenBytes = writtenBytes;
     LogRecord record;
     while ((record = reader.readNextRecord()) != null) {
       provenBytes = Math.max(provenBytes, record.durableBytes());
@@ -115,6 +126,7 @@ final class LogStore implements RaftStore {
     if (reader.getUnreadableEnd() > 0 || (writtenBytes == 0 && hasSegmentFiles(disk))) {
       return false;
     }
+    compacted.prependNotes(loadedNotes, ReplicatedLog.MAX_LOADED_NOTE_COUNT);
     if (provenBytes < writtenBytes) {
       disk.rewriteFile(FILE_NAME, provenBytes);
     }
@@ -134,7 +146,7 @@ final class LogStore implements RaftStore {
       commitIndex = Math.min(commitIndex, entry.getIndex() - 1);
       addEntry(entry, writtenBytes, record.frameBytes());
     } else if (record.type() == COMMIT_RECORD) {
-      commitIndex = Math.max(commitIndex, fields.readInt32("commit index", 0, entries.size()));
+      commitIndex = Math.max(commitIndex, fields.readInt32("commit index", 0, getLastIndex()));
     } else if (record.type() == LogReader.NOTE_RECORD) {
       loadedNotes.add(fields.readBytes(fields.getRemaining()));
       if (loadedNotes.size() > ReplicatedLog.MAX_LOADED_NOTE_COUNT) {
@@ -177,7 +189,8 @@ final class LogStore implements RaftStore {
     if (disk.getSize(FILE_NAME) > 0) {
       DamagedLog.quarantineLog(disk);
     }
-    entries.clear();
+    compacted.deleteBlocks();
+    entries.truncateFrom(1);
     exclusions.truncateFrom(1);
     commitIndex = 0;
     writtenBytes = 0;
@@ -203,21 +216,18 @@ final class LogStore implements RaftStore {
 
   /** Adds {@code entry}, replacing the entry with the same index and all later ones. */
   private void addEntry(LogEntry entry, long frameOffset, int frameBytes) {
-    WireReader.checkRange("log index", (int) entry.getIndex(), 1, entries.size() + 1);
+    WireReader.checkRange("log index", (int) entry.getIndex(), 1, getLastIndex() + 1);
     WireReader.checkRange(
         "entry term", entry.getTerm(), getPosition(entry.getIndex() - 1).term(), term);
     truncateLogEntriesFrom(entry.getIndex());
-    entries.add(entry);
     Operation operation = Operation.fromEntry(entry);
     if (operation.excludedId != null) {
       exclusions.addEntry(entry.getIndex(), operation.excludedId);
     }
-    operation.frameOffset = frameOffset;
-    operation.frameBytes = frameBytes;
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(4).putInt(0, getPrefixChecksum(entry.getIndex() - 1)));
     checksum.update(Objects.requireNonNull(operation.payload));
-    operation.prefixChecksum = (int) checksum.getValue();
+    entries.addEntry(entry.getTerm(), frameOffset, frameBytes, (int) checksum.getValue());
     operation.payload = null;
     commitIndex = Math.max(commitIndex, Math.min(operation.knownCommitIndex, entry.getIndex() - 1));
   }
@@ -302,8 +312,8 @@ final class LogStore implements RaftStore {
   }
 
   long getDurableIndex() {
-    int index = entries.size();
-    while (index > 0 && Operation.fromEntry(getEntry(index)).frameOffset >= durableBytes) {
+    int index = getLastIndex();
+    while (index > 0 && entries.getOffset(index) >= durableBytes) {
       index--;
     }
     return index;
@@ -365,51 +375,59 @@ final class LogStore implements RaftStore {
   }
 
   int getPrefixChecksum(long index) {
-    return index == 0 ? 0 : Operation.fromEntry(getEntry(index)).prefixChecksum;
+    return entries.getPrefixChecksum((int) index);
   }
 
-  List<LogEntry> getEntries() {
-    return entries;
+  CompactedLog getCompactedLog() {
+    return compacted;
   }
 
-  LogEntry getEntry(long index) {
-    return entries.get((int) index - 1);
+  int getLastIndex() {
+    return entries.getLastIndex();
   }
 
   LogPosition getPosition(long index) {
-    return index == 0 ? LogPosition.START : new LogPosition(getEntry(index).getTerm(), index);
+    return new LogPosition(entries.getTerm((int) index), index);
   }
 
   LogPosition getLastPosition() {
-    return getPosition(entries.size());
+    return getPosition(getLastIndex());
   }
 
-  byte[] readPayload(LogEntry entry) {
-    Operation operation = Operation.fromEntry(entry);
-    LogRecord record =
-        LogReader.parseRecord(
-            disk.readBytes(FILE_NAME, operation.frameOffset, operation.frameBytes),
-            operation.frameOffset,
-            operation.frameOffset);
-    if (record == null) {
-      throw new StorageFormatException(
-          "origin log is damaged at byte "
-              + operation.frameOffset
-              + "; restart the replica to repair it");
-    }
-    return Objects.requireNonNull(
-        Operation.fromEntry(RaftCodec.readEntry(record.fields())).payload);
+  /** Returns the content of an entry, with its payload. */
+  Operation readOperation(long index) {
+    return Operation.fromEntry(entries.readEntry((int) index));
   }
 
-  /** Searches the whole log. */
-  boolean hasCommittedEntry(BlobId blob) {
-    return entries.stream()
-        .limit(commitIndex)
+  byte[] readPayload(long index) {
+    return Objects.requireNonNull(readOperation(index).payload);
+  }
+
+  /** See {@link EntryIndex#visitEntries}. */
+  void visitEntries(long first, long last, Consumer<LogEntry> visitor) {
+    entries.visitEntries((int) first, (int) last, visitor);
+  }
+
+  /** Returns the entries {@code first} to {@code last}, inclusive, without their payloads. */
+  List<LogEntry> readEntries(long first, long last) {
+    List<LogEntry> range = new ArrayList<>();
+    visitEntries(
+        first,
+        last,
+        entry -> {
+          Operation.fromEntry(entry).payload = null;
+          range.add(entry);
+        });
+    return range;
+  }
+
+  boolean hasUncommittedEntry(BlobId blob) {
+    return readEntries(commitIndex + 1, getLastIndex()).stream()
         .anyMatch(entry -> blob.equals(Operation.fromEntry(entry).blob));
   }
 
   boolean containsEntry(LogEntry entry) {
-    return entry.getIndex() <= entries.size()
+    return entry.getIndex() <= getLastIndex()
         && getPosition(entry.getIndex()).term() == entry.getTerm();
   }
 
@@ -483,7 +501,7 @@ final class LogStore implements RaftStore {
   @Override
   public void truncateLogEntriesFrom(long index) {
     WireReader.checkRange("replaced index", (int) index, (int) commitIndex + 1, Integer.MAX_VALUE);
-    entries.subList((int) index - 1, entries.size()).clear();
+    entries.truncateFrom((int) index);
     exclusions.truncateFrom(index);
   }
 
@@ -496,18 +514,13 @@ final class LogStore implements RaftStore {
   @Override
   public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
 
+  /** MicroRaft's snapshots are empty, and only remove entries from its memory. */
   @Override
-  public void persistSnapshotChunk(SnapshotChunk chunk) {
-    throw new UnsupportedOperationException("the log is never compacted");
-  }
+  public void persistSnapshotChunk(SnapshotChunk chunk) {}
 
   @Override
-  public void truncateLogEntriesUntil(long index) {
-    throw new UnsupportedOperationException("the log is never compacted");
-  }
+  public void truncateLogEntriesUntil(long index) {}
 
   @Override
-  public void deleteSnapshotChunks(long index, int chunkCount) {
-    throw new UnsupportedOperationException("the log is never compacted");
-  }
+  public void deleteSnapshotChunks(long index, int chunkCount) {}
 }

@@ -17,11 +17,6 @@ final class Operation {
   final @Nullable Integer excludedId;
 
   byte @Nullable [] payload;
-  long frameOffset;
-  int frameBytes;
-
-  /** The CRC-32C of the payloads of the log up to and including this entry. */
-  int prefixChecksum;
 
   Operation(long knownCommitIndex, @Nullable BlobId blob, byte[] payload) {
     this(knownCommitIndex, blob, null, payload);

@@ -40,15 +40,15 @@ final class PendingEntries {
   boolean dropBlockingEntries(boolean leading) {
     long nowUs = context.getNowUs();
     boolean stalled =
-        leading && store.getCommitIndex() == commitIndex && commitIndex < store.getEntries().size();
+        leading && store.getCommitIndex() == commitIndex && commitIndex < store.getLastIndex();
     if (stalled && nowUs < nextCheckUs) {
       return false;
     }
     commitIndex = store.getCommitIndex();
     nextCheckUs = nowUs + STALL_TIMEOUT_US;
     lostBlob = null;
-    for (long index = commitIndex + 1; stalled && index <= store.getEntries().size(); index++) {
-      BlobId blob = Operation.fromEntry(store.getEntry(index)).blob;
+    for (long index = commitIndex + 1; stalled && index <= store.getLastIndex(); index++) {
+      BlobId blob = store.readOperation(index).blob;
       if (blob != null
           && isBlocking(index, blob)
           && peers.getLogs().isLackedByAll(store.getPosition(index))) {

@@ -17,11 +17,12 @@ import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
-/** The wire format of MicroRaft's messages. Snapshots and membership changes are not used. */
+/** The wire format of MicroRaft's messages. Snapshots and membership changes are never sent. */
 final class RaftCodec {
   static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
   static final String GROUP_ID = "origin";
   static final int MAX_BATCH_SIZE = 256;
+  static final int MAX_INDEX = 1 << 30;
 
   private static final int APPEND_REQUEST = 1;
   private static final int APPEND_SUCCESS = 2;
@@ -48,7 +49,7 @@ final class RaftCodec {
           .writeInt64(request.getFlowControlSequenceNumber());
       writer.writeList(
           request.getLogEntries(),
-          (out, entry) -> writeEntry(out, entry, store.readPayload(entry)));
+          (out, entry) -> writeEntry(out, entry, store.readPayload(entry.getIndex())));
     } else if (message instanceof AppendEntriesSuccessResponse response) {
       writer.writeInt8(APPEND_SUCCESS).writeInt32((int) response.getLastLogIndex());
       writer.writeInt64(response.getFlowControlSequenceNumber());
@@ -218,6 +219,6 @@ final class RaftCodec {
   }
 
   static int readIndex(WireReader reader) {
-    return reader.readInt32("log index", 0, 1 << 30);
+    return reader.readInt32("log index", 0, MAX_INDEX);
   }
 }

@@ -8,9 +8,11 @@ import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -40,11 +42,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>A leader whose log contradicts a committed entry stops the replica, and replaces nothing.
  *   <li>A leader sends no entries to an {@linkplain Exclusions excluded} replica.
  * </ul>
+ *
+ * <p>MicroRaft holds only the latest entries. Its snapshots are empty: a follower that would get
+ * one gets the earlier entries from the log's file instead.
  */
 final class RaftDriver implements Transport, StateMachine {
-  /** MicroRaft allocates its log in advance. */
-  static final int LOG_CAPACITY = 1 << 22;
-
   /** Below this free space the log accepts only the entries that let other replicas continue. */
   static final long MIN_FREE_BYTES = 4 << 20;
 
@@ -61,6 +63,9 @@ final class RaftDriver implements Transport, StateMachine {
   private final BlobStore blobs;
   private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
+
+  /** MicroRaft starts with the entries after this committed one. */
+  private final long restoredIndex;
 
   /**
    * This replica starts no election before this time. Replicas that start together would otherwise
@@ -92,12 +97,16 @@ final class RaftDriver implements Transport, StateMachine {
     scheduler = new RaftScheduler(context);
     earliestElectionUs =
         context.getNowUs() + context.getConfig().replicaId() * ELECTION_TIMEOUT_MS * 1000;
+    int blockEntryCount = context.getConfig().blockEntryCount();
+    restoredIndex = Math.max(0, store.getCommitIndex() - 1) / blockEntryCount * blockEntryCount;
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP_ID)
-                .setRestoredState(restoreState(context.getConfig(), store))
-                .setConfig(createConfig())
+                .setRestoredState(restoreState(context.getConfig(), store, restoredIndex))
+                .setConfig(
+                    createConfig(
+                        (int) Math.max(blockEntryCount, store.getLastIndex() - restoredIndex)))
                 .setExecutor(scheduler)
                 .setClock(scheduler.getClock())
                 .setRandom(new Random(context.getRandom().nextLong()))
@@ -108,42 +117,59 @@ final class RaftDriver implements Transport, StateMachine {
     node.start();
   }
 
-  private static RaftConfig createConfig() {
+  /** {@code snapshotInterval} also sets how many entries MicroRaft can hold. */
+  private static RaftConfig createConfig(int snapshotInterval) {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(HEARTBEAT_INTERVAL_MS * RaftScheduler.CLOCK_RATE / 1000)
         .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MS * RaftScheduler.CLOCK_RATE / 1000)
         .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MS * RaftScheduler.CLOCK_RATE)
         .setAppendEntriesRequestBatchSize(RaftCodec.MAX_BATCH_SIZE)
-        .setCommitCountToTakeSnapshot(LOG_CAPACITY)
+        .setCommitCountToTakeSnapshot(snapshotInterval)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .build();
   }
 
-  private static RestoredRaftState restoreState(ReplicaConfig config, LogStore store) {
+  private static RestoredRaftState restoreState(
+      ReplicaConfig config, LogStore store, long restoredIndex) {
     List<RaftEndpoint> members =
         IntStream.range(0, config.replicaCount())
             .<RaftEndpoint>mapToObj(ReplicaEndpoint::new)
             .toList();
     int votedReplicaId = store.getVotedReplicaId();
+    RaftGroupMembersView membersView =
+        RaftCodec.MODELS
+            .createRaftGroupMembersViewBuilder()
+            .setLogIndex(0)
+            .setMembers(members)
+            .setVotingMembers(members)
+            .build();
     return new RestoredRaftState(
         RaftCodec.MODELS
             .createRaftEndpointPersistentStateBuilder()
             .setLocalEndpoint(members.get(config.replicaId()))
             .setVoting(true)
             .build(),
-        RaftCodec.MODELS
-            .createRaftGroupMembersViewBuilder()
-            .setLogIndex(0)
-            .setMembers(members)
-            .setVotingMembers(members)
-            .build(),
+        membersView,
         RaftCodec.MODELS
             .createRaftTermPersistentStateBuilder()
             .setTerm(store.getTerm())
             .setVotedFor(votedReplicaId < 0 ? null : new ReplicaEndpoint(votedReplicaId))
             .build(),
-        null,
-        store.getEntries());
+        restoredIndex == 0
+            ? null
+            : RaftCodec.MODELS
+                .createSnapshotEntryBuilder()
+                .setIndex(restoredIndex)
+                .setTerm(store.getPosition(restoredIndex).term())
+                .setSnapshotChunks(List.of())
+                .setGroupMembersView(membersView)
+                .build(),
+        store.readEntries(restoredIndex + 1, store.getLastIndex()));
+  }
+
+  /** Returns whether a leader has advanced the commit index since this node started. */
+  boolean hasLearnedCommit() {
+    return getCommitIndex() > restoredIndex;
   }
 
   int getTerm() {
@@ -265,7 +291,7 @@ final class RaftDriver implements Transport, StateMachine {
     }
     long previousIndex = request.getPreviousLogIndex();
     // Every log shares the empty prefix.
-    if (previousIndex > 0 && previousIndex <= store.getEntries().size()) {
+    if (previousIndex > 0 && previousIndex <= store.getLastIndex()) {
       boolean sameTerm = store.getPosition(previousIndex).term() == request.getPreviousLogTerm();
       if (sameTerm
           ? store.getPrefixChecksum(previousIndex) != previousChecksum
@@ -373,6 +399,10 @@ final class RaftDriver implements Transport, StateMachine {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
+    if (message instanceof InstallSnapshotRequest request) {
+      sendStoredEntries(target, request);
+      return;
+    }
     if (message instanceof AppendEntriesRequest request) {
       if (ReplicaEndpoint.getReplicaId(target) == store.findBlockedId()) {
         return;
@@ -398,6 +428,33 @@ final class RaftDriver implements Transport, StateMachine {
     }
     RaftMessage limited = limitAcknowledgement(message);
     store.runWhenDurable(() -> sendNow(target, limited));
+  }
+
+  /** Sends what MicroRaft would send in place of {@code snapshot} if it still had the entries. */
+  private void sendStoredEntries(RaftEndpoint target, InstallSnapshotRequest snapshot) {
+    if (ReplicaEndpoint.getReplicaId(target) == store.findBlockedId()) {
+      return;
+    }
+    FollowerState follower = node.state().leaderState().getFollowerState(target);
+    long previousIndex = follower.nextIndex() - 1;
+    boolean probing = previousIndex > 0 && follower.matchIndex() == 0;
+    // MicroRaft counts its own copy of a later entry only once it has sent that itself.
+    long lastIndex =
+        probing
+            ? previousIndex
+            : Math.min(snapshot.getSnapshotIndex(), previousIndex + RaftCodec.MAX_BATCH_SIZE);
+    try {
+      send(
+          target,
+          RaftCodec.copyRequest(RaftCodec.createHeartbeat(snapshot.getSender(), snapshot.getTerm()))
+              .setPreviousLogTerm(store.getPosition(previousIndex).term())
+              .setPreviousLogIndex(previousIndex)
+              .setFlowControlSequenceNumber(snapshot.getFlowControlSequenceNumber())
+              .setLogEntries(store.readEntries(previousIndex + 1, lastIndex))
+              .build());
+    } catch (RuntimeException e) {
+      failure = e;
+    }
   }
 
   /**
@@ -438,7 +495,7 @@ final class RaftDriver implements Transport, StateMachine {
 
   private byte[] encodeMessage(RaftMessage message) {
     WireWriter writer = PeerMessageType.RAFT.startMessage();
-    writer.writeInt32(store.getEntries().size()).writeInt32((int) store.getCommitIndex());
+    writer.writeInt32(store.getLastIndex()).writeInt32((int) store.getCommitIndex());
     RaftCodec.writeMessage(writer, message, store);
     if (message instanceof AppendEntriesRequest request) {
       writer.writeInt64(store.getState().restoreId());
@@ -464,12 +521,8 @@ final class RaftDriver implements Transport, StateMachine {
   }
 
   @Override
-  public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-    throw new UnsupportedOperationException("the log is never compacted");
-  }
+  public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {}
 
   @Override
-  public void installSnapshot(long commitIndex, List<Object> chunks) {
-    throw new UnsupportedOperationException("the log is never compacted");
-  }
+  public void installSnapshot(long commitIndex, List<Object> chunks) {}
 }

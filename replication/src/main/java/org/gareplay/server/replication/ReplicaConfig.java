@@ -3,8 +3,20 @@ package org.gareplay.server.replication;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The identity of one replica among {@code replicaCount}. */
-public record ReplicaConfig(int replicaId, int replicaCount, StartMode startMode) {
+/**
+ * The identity of one replica among {@code replicaCount}.
+ *
+ * @param blockEntryCount the number of log entries that are compacted together
+ */
+public record ReplicaConfig(
+    int replicaId, int replicaCount, StartMode startMode, int blockEntryCount) {
+  /** Compacting this many entries holds the replica's thread for about 2 ms. */
+  public static final int BLOCK_ENTRY_COUNT = 1024;
+
+  public ReplicaConfig(int replicaId, int replicaCount, StartMode startMode) {
+    this(replicaId, replicaCount, startMode, BLOCK_ENTRY_COUNT);
+  }
+
   public ReplicaConfig {
     checkReplicaId(replicaId, replicaCount);
   }

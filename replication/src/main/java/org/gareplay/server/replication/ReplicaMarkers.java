@@ -2,6 +2,7 @@ package org.gareplay.server.replication;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A durable set of replica ids, stored as one empty file per id. */
 final class ReplicaMarkers {
@@ -12,8 +13,9 @@ final class ReplicaMarkers {
   ReplicaMarkers(ReplicaContext context, String filePrefix) {
     this.context = context;
     this.filePrefix = filePrefix;
-    context.getDisk().listFiles().stream()
-        .filter(name -> name.startsWith(filePrefix))
+    IntStream.range(0, context.getConfig().replicaCount())
+        .mapToObj(replicaId -> filePrefix + replicaId)
+        .filter(context.getDisk()::hasFile)
         .forEach(markerNames::add);
   }
 

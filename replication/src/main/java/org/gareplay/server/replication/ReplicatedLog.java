@@ -1,6 +1,5 @@
 package org.gareplay.server.replication;
 
-import io.microraft.model.log.LogEntry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -22,27 +21,37 @@ public final class ReplicatedLog {
 
   private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
 
-  /** No video is accepted from this size of the log on. */
-  private static final int MAX_ENTRY_COUNT = 2_000_000;
+  /** No video is accepted from this size of the log on. Its indexes then take about 450 MiB. */
+  private static final int MAX_ENTRY_COUNT = 5_000_000;
 
-  private static final int MAX_COMMAND_ENTRY_COUNT = 2_020_000;
+  private static final int MAX_COMMAND_ENTRY_COUNT = 5_020_000;
 
-  /**
-   * Saved video is served only while the leader can log the time and release keys. This leaves room
-   * in {@link RaftDriver#LOG_CAPACITY} for as many exempt entries, and for the entry that starts
-   * each further term.
-   */
-  private static final int MAX_MAINTENANCE_ENTRY_COUNT = 2_090_000;
+  /** Saved video is served only while the leader can log the time and release keys. */
+  private static final int MAX_MAINTENANCE_ENTRY_COUNT = 5_090_000;
 
   /** Twice the segments that all publishers can have in flight. */
   static final int MAX_LOADED_NOTE_COUNT = 1024;
 
   private static final long WAIT_WARNING_INTERVAL_US = 10_000_000;
 
+  /** Writes or applies the summaries of one block of the {@link CompactedLog}, in order. */
+  public interface SummaryCodec {
+    /**
+     * Returns false, and writes nothing, if a restart must apply the entry itself. The blob of an
+     * entry with a summary must never be deleted.
+     */
+    boolean writeSummary(byte[] payload, WireWriter out);
+
+    /** Has the same effect as {@link Listener#applyEntry}. */
+    void applySummary(int index, WireReader in);
+  }
+
   /** The application. It may call the log from these methods. */
   public interface Listener {
     /** Called once for each committed entry, in order, from the first again after a restart. */
     void applyEntry(int index, byte[] payload);
+
+    SummaryCodec createSummaryCodec();
 
     /** Entries that were proposed before this call and are not applied may or may not commit. */
     void onLeadershipChanged();
@@ -58,6 +67,7 @@ public final class ReplicatedLog {
   private final LeaderProgress progress;
   private final PeerMonitor peers;
   private final BlobStore blobs;
+  private final LogCompactor compactor;
   private final PendingEntries pending;
   private final ReplicaProblems problems;
   private @Nullable RaftDriver raft;
@@ -83,6 +93,7 @@ public final class ReplicatedLog {
     progress = new LeaderProgress(context, store);
     peers = new PeerMonitor(context, store, progress);
     blobs = new BlobStore(context, store, peers);
+    compactor = new LogCompactor(context, store, blobs);
     pending = new PendingEntries(context, store, peers, blobs);
     problems = new ReplicaProblems(context, store, peers, pending);
     outdated = DirectoryMarkers.isOutdated(context.getDisk());
@@ -119,6 +130,14 @@ public final class ReplicatedLog {
       sealFinalLog();
       return;
     }
+    if (appliedIndex == 0) {
+      store
+          .getCompactedLog()
+          .replayEntries(
+              listener::createSummaryCodec,
+              index -> appliedIndex = index,
+              index -> applyOperation(store.readOperation(index), listener));
+    }
     if (peers.tryJoin() || pending.dropBlockingEntries(raft != null && raft.isLeader())) {
       raft = new RaftDriver(context, store, peers, blobs);
     }
@@ -137,7 +156,10 @@ public final class ReplicatedLog {
       driver.runDueTasks();
       updateLeadership(driver, listener);
       applyEntries(driver.getCommitIndex(), listener);
-      updateRecovery();
+      // The compacted entries alone may cover the peers' logs, but not this replica's own.
+      if (appliedIndex == 0 || driver.hasLearnedCommit()) {
+        updateRecovery();
+      }
       updateLeadership(driver, listener);
       if (isLeader()) {
         driver.proposeDueExclusion();
@@ -145,6 +167,7 @@ public final class ReplicatedLog {
     } while (driver.getNextTimerUs() <= context.getNowUs());
     progress.updateProblem(driver.isLeader(), isLeader());
     blobs.continueRepair();
+    compactor.runDueStep(appliedIndex, listener::createSummaryCodec);
   }
 
   /** Leaves Raft for good. The replica keeps exchanging its status, to learn if it may seal. */
@@ -184,21 +207,27 @@ public final class ReplicatedLog {
   }
 
   private void applyEntries(long commitIndex, Listener listener) {
-    while (appliedIndex < commitIndex) {
-      LogEntry entry = store.getEntry(++appliedIndex);
-      BlobId blob = Operation.fromEntry(entry).blob;
-      if (blob != null) {
-        blobs.onEntryApplied(blob);
+    store.visitEntries(
+        appliedIndex + 1,
+        commitIndex,
+        entry -> {
+          appliedIndex++;
+          applyOperation(Operation.fromEntry(entry), listener);
+        });
+  }
+
+  private void applyOperation(Operation operation, Listener listener) {
+    if (operation.blob != null) {
+      blobs.onEntryApplied(operation.blob);
+    }
+    byte[] payload = Objects.requireNonNull(operation.payload);
+    try {
+      if (payload.length > 0) {
+        listener.applyEntry(appliedIndex, payload);
       }
-      byte[] payload = store.readPayload(entry);
-      try {
-        if (payload.length > 0) {
-          listener.applyEntry(appliedIndex, payload);
-        }
-      } catch (MalformedMessageException | IllegalArgumentException e) {
-        throw new StorageFormatException(
-            "origin log entry " + appliedIndex + " cannot be applied: " + e.getMessage());
-      }
+    } catch (MalformedMessageException | IllegalArgumentException e) {
+      throw new StorageFormatException(
+          "origin log entry " + appliedIndex + " cannot be applied: " + e.getMessage());
     }
   }
 
@@ -320,7 +349,7 @@ public final class ReplicatedLog {
 
   private @Nullable String findSpaceProblem(boolean withBlob, int maxCountWithoutBlob) {
     int maxCount = withBlob ? MAX_ENTRY_COUNT : maxCountWithoutBlob;
-    if (store.getEntries().size() - exemptEntryCount >= maxCount) {
+    if (store.getLastIndex() - exemptEntryCount >= maxCount) {
       return "the log has reached its limit of "
           + maxCount
           + " entries; start a new match in new data directories";
@@ -383,7 +412,7 @@ public final class ReplicatedLog {
   }
 
   public byte[] readPayload(int index) {
-    return store.readPayload(store.getEntry(index));
+    return store.readPayload(index);
   }
 
   /** Returns the blob of an applied entry, or null while it is being repaired. */
@@ -401,7 +430,7 @@ public final class ReplicatedLog {
   }
 
   private BlobId getBlobId(int index) {
-    return Objects.requireNonNull(Operation.fromEntry(store.getEntry(index)).blob);
+    return Objects.requireNonNull(store.readOperation(index).blob);
   }
 
   /** Names the committed data set. Replicas of different data sets ignore each other. */

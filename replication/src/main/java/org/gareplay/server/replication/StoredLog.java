@@ -1,6 +1,5 @@
 package org.gareplay.server.replication;
 
-import io.microraft.model.log.LogEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,13 +52,16 @@ public record StoredLog(
       throw new StorageFormatException("the log is damaged, or its replica had not caught up");
     }
     List<BlobId> blobs = new ArrayList<>();
-    for (LogEntry entry : store.getEntries()) {
-      BlobId blob = Operation.fromEntry(entry).blob;
-      if (blob != null) {
-        blobs.add(blob);
-      }
-    }
-    int entryCount = store.getEntries().size();
+    int entryCount = store.getLastIndex();
+    store.visitEntries(
+        1,
+        entryCount,
+        entry -> {
+          BlobId blob = Operation.fromEntry(entry).blob;
+          if (blob != null) {
+            blobs.add(blob);
+          }
+        });
     // An exclusion proves nothing: after --disk-is-current, the other two commit without this log.
     boolean complete = config.replicaCount() == 1 || store.wasSealed();
     return new StoredLog(

@@ -10,6 +10,10 @@ public interface Disk extends AutoCloseable {
   /** Returns the file names in ascending order. */
   List<String> listFiles();
 
+  default boolean hasFile(String name) {
+    return listFiles().contains(name);
+  }
+
   /** Returns 0 if the file does not exist. */
   long getSize(String name);
 

@@ -125,6 +125,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean hasFile(String name) {
+    return Files.exists(directory.resolve(name));
+  }
+
+  @Override
   public long getSize(String name) {
     return directory.resolve(name).toFile().length();
   }

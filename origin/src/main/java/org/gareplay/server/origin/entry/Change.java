@@ -70,6 +70,16 @@ public record Change(
     return segment != null || (requestId & 1) != 0;
   }
 
+  boolean hasAtMostSegment() {
+    return record == null
+        && clip == null
+        && privateKey.length == 0
+        && access == null
+        && recording == null
+        && accounts.isEmpty()
+        && audit == null;
+  }
+
   static Change readFrom(WireReader in, int entryVersion) {
     Change change =
         new Change(

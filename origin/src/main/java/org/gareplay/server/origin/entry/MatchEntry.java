@@ -49,11 +49,11 @@ public record MatchEntry(
     return hasVersion(bytes) ? parseVersionedEntry(bytes).change : Change.NONE;
   }
 
-  private static boolean hasVersion(byte[] bytes) {
+  static boolean hasVersion(byte[] bytes) {
     return bytes.length > Long.BYTES && Byte.toUnsignedInt(bytes[Long.BYTES]) >= 2;
   }
 
-  private static MatchEntry parseVersionedEntry(byte[] bytes) {
+  static MatchEntry parseVersionedEntry(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     long timeMs = in.readInt64();
     int version = WireReader.checkRange("entry version", in.readUint8(), 2, VERSION);

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin.replica;
 
+import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.StartMode;
 
 /**
@@ -16,7 +17,27 @@ public record OriginConfig(
     int playoutDelayMs,
     int generationTargetBytes,
     StartMode startMode,
-    long randomSeed) {
+    long randomSeed,
+    int blockEntryCount) {
+  public OriginConfig(
+      int replicaId,
+      int replicaCount,
+      byte[] signingKey,
+      int playoutDelayMs,
+      int generationTargetBytes,
+      StartMode startMode,
+      long randomSeed) {
+    this(
+        replicaId,
+        replicaCount,
+        signingKey,
+        playoutDelayMs,
+        generationTargetBytes,
+        startMode,
+        randomSeed,
+        ReplicaConfig.BLOCK_ENTRY_COUNT);
+  }
+
   public OriginConfig {
     if (playoutDelayMs < 0 || playoutDelayMs > 600_000) {
       throw new IllegalArgumentException(

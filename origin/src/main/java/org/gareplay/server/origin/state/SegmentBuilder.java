@@ -74,12 +74,14 @@ public final class SegmentBuilder {
      * Stores the contents as one blob, named after the generation ids; then calls {@code proposer}.
      */
     public void replicateContents(ReplicatedLog log, Consumer<BlobId> proposer) {
-      long hash =
-          segment.renditions().stream()
-              .flatMap(rendition -> rendition.generations().stream())
-              .mapToLong(GenerationInfo::id)
-              .sum();
-      log.replicateBlob(hash, contents, proposer);
+      log.replicateBlob(computeHash(), contents, proposer);
+    }
+
+    public long computeHash() {
+      return segment.renditions().stream()
+          .flatMap(rendition -> rendition.generations().stream())
+          .mapToLong(GenerationInfo::id)
+          .sum();
     }
   }
 

@@ -72,6 +72,7 @@ public final class SegmentIndex {
     return count;
   }
 
+  /** After a restart, the result may lack its renditions and its nonce. */
   public @Nullable SavedSegment getLatest() {
     return latest;
   }

@@ -1,27 +1,27 @@
-package org.gareplay.benchmarks.crowd;
+package org.gareplay.benchmarks;
 
 import java.util.Locale;
 
 /** Prints figures beside their targets. */
-final class Report {
+public final class Report {
   private boolean missed;
 
-  void printFigure(String name, double value) {
+  public void printFigure(String name, double value) {
     System.out.printf(Locale.ROOT, "%-52s %10.2f%n", name, value);
   }
 
-  void checkLimit(String name, double value, double limit) {
+  public void checkLimit(String name, double value, double limit) {
     boolean met = value <= limit;
     missed |= !met;
     System.out.printf(
         Locale.ROOT, "%-52s %10.2f  limit %5.0f  %s%n", name, value, limit, met ? "ok" : "MISS");
   }
 
-  void printCount(String name, long count) {
+  public void printCount(String name, long count) {
     System.out.printf(Locale.ROOT, "%-52s %7d%n", name, count);
   }
 
-  void checkCount(String name, long count, int limit) {
+  public void checkCount(String name, long count, int limit) {
     missed |= count > limit;
     System.out.printf(
         Locale.ROOT,
@@ -32,7 +32,7 @@ final class Report {
         count > limit ? "MISS" : "ok");
   }
 
-  boolean hasMiss() {
+  public boolean hasMiss() {
     return missed;
   }
 }
