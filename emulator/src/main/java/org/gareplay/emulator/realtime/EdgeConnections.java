@@ -26,12 +26,12 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.EventLoops;
 import org.gareplay.server.transport.KeyDirectory;
-import org.gareplay.server.transport.MessageClient;
 import org.gareplay.server.transport.VenueFile;
 
 /**
@@ -140,7 +140,11 @@ final class EdgeConnections implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                       if (address.usesTls()) {
                         SSLEngine engine =
-                            MessageClient.createTlsHandler(tlsContext, address).engine();
+                            tlsContext.createSSLEngine(address.host(), address.port());
+                        engine.setUseClientMode(true);
+                        SSLParameters parameters = engine.getSSLParameters();
+                        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+                        engine.setSSLParameters(parameters);
                         channel.pipeline().addLast(new SslHandler(engine, handshakeExecutor));
                       }
                       channel

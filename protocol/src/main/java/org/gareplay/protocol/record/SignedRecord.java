@@ -1,6 +1,7 @@
 package org.gareplay.protocol.record;
 
 import java.util.Arrays;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
@@ -42,6 +43,17 @@ public final class SignedRecord {
   /** Signs {@code body} with a 32-byte Ed25519 private key. The result is deterministic. */
   public static SignedRecord signRecord(
       RecordBody body, long matchId, long signedAtMs, int keyIndex, byte[] privateKey) {
+    return signRecord(
+        body, matchId, signedAtMs, keyIndex, new Ed25519PrivateKeyParameters(privateKey));
+  }
+
+  /** Takes half the time if {@code privateKey} is reused, because that caches its public key. */
+  public static SignedRecord signRecord(
+      RecordBody body,
+      long matchId,
+      long signedAtMs,
+      int keyIndex,
+      Ed25519PrivateKeyParameters privateKey) {
     if (getNamedMatchId(body, matchId) != matchId
         || (body instanceof Timeline timeline && timeline.timeMs() != signedAtMs)) {
       throw new IllegalArgumentException(
@@ -63,7 +75,7 @@ public final class SignedRecord {
     SignedRecord record =
         new SignedRecord(bytes, keyIndex, namesMatch ? matchId : 0, signedAtMs, body);
     byte[] message = record.createSignedMessage(matchId);
-    Ed25519.sign(privateKey, 0, message, 0, message.length, bytes, length);
+    privateKey.sign(Ed25519.Algorithm.Ed25519, null, message, 0, message.length, bytes, length);
     return record;
   }
 

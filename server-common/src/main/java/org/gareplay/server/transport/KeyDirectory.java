@@ -71,6 +71,16 @@ public record KeyDirectory(Path path) {
 
   /** Returns a context that trusts only the certificates in {@code ca.crt}. */
   public SSLContext createClientTlsContext() throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, createTrustManagerFactory().getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot create a TLS context: " + e.getMessage(), e);
+    }
+  }
+
+  TrustManagerFactory createTrustManagerFactory() throws IOException {
     Path file = path.resolve(CA_CERTIFICATE);
     try {
       KeyStore store = createKeyStore();
@@ -79,9 +89,7 @@ public record KeyDirectory(Path path) {
       }
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
+      return factory;
     } catch (GeneralSecurityException e) {
       throw new IOException(file + ": invalid certificate: " + e.getMessage(), e);
     }

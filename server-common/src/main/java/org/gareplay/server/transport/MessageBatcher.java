@@ -13,12 +13,11 @@ import java.util.concurrent.RejectedExecutionException;
  * to the event loop of the sender. See journal/edge-threads.md.
  */
 final class MessageBatcher {
-  /** The I/O threads start on a long burst after this many connections. */
+  /** The I/O threads start on a long burst once one of them has this many connections. */
   private static final int MAX_CONNECTION_COUNT = 32;
 
   private final EventLoop loop;
   private final Map<EventLoop, List<Connection>> connectionsByWorker = new HashMap<>();
-  private int connectionCount;
   private boolean flushScheduled;
 
   MessageBatcher(EventLoop loop) {
@@ -30,13 +29,12 @@ final class MessageBatcher {
     if (!connection.enqueueMessage(message)) {
       return;
     }
-    if (connectionCount == MAX_CONNECTION_COUNT) {
+    List<Connection> connections =
+        connectionsByWorker.computeIfAbsent(connection.getEventLoop(), unused -> new ArrayList<>());
+    connections.add(connection);
+    if (connections.size() == MAX_CONNECTION_COUNT) {
       submitWrites();
     }
-    connectionCount++;
-    connectionsByWorker
-        .computeIfAbsent(connection.getEventLoop(), unused -> new ArrayList<>())
-        .add(connection);
     if (!flushScheduled) {
       flushScheduled = true;
       loop.execute(
@@ -57,6 +55,5 @@ final class MessageBatcher {
           }
         });
     connectionsByWorker.clear();
-    connectionCount = 0;
   }
 }

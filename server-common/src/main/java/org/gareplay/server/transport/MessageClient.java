@@ -8,7 +8,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -18,9 +19,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +39,7 @@ public final class MessageClient implements AutoCloseable {
   private final Address address;
   private final Role role;
   private final String token;
-  private final @Nullable SSLContext tlsContext;
+  private final @Nullable SslContext tlsContext;
   private final Consumer<byte[]> receiver;
   private volatile @Nullable Connection activeConnection;
   private volatile @Nullable String lastError;
@@ -57,7 +55,13 @@ public final class MessageClient implements AutoCloseable {
     this.role = role;
     this.receiver = receiver;
     token = keys.readToken(role);
-    tlsContext = address.usesTls() ? keys.createClientTlsContext() : null;
+    tlsContext =
+        address.usesTls()
+            ? SslContextBuilder.forClient()
+                .trustManager(keys.createTrustManagerFactory())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .build()
+            : null;
   }
 
   /**
@@ -126,7 +130,10 @@ public final class MessageClient implements AutoCloseable {
               @Override
               protected void initChannel(Channel channel) {
                 if (tlsContext != null) {
-                  channel.pipeline().addLast(createTlsHandler(tlsContext, address));
+                  channel
+                      .pipeline()
+                      .addLast(
+                          tlsContext.newHandler(channel.alloc(), address.host(), address.port()));
                 }
                 new ConnectingPeer().attachTo(channel);
               }
@@ -144,16 +151,6 @@ public final class MessageClient implements AutoCloseable {
                         : Failures.describeFailure(result.cause()));
               }
             });
-  }
-
-  /** Returns a client-side handler that verifies the host name of {@code address}. */
-  public static SslHandler createTlsHandler(SSLContext context, Address address) {
-    SSLEngine engine = context.createSSLEngine(address.host(), address.port());
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
   }
 
   private void scheduleRetry(String reason) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
@@ -19,7 +20,7 @@ public final class Signer {
 
   private static final int MAX_KEY_INDEX = 255;
 
-  private final List<byte[]> privateKeys = new ArrayList<>();
+  private final List<Ed25519PrivateKeyParameters> privateKeys = new ArrayList<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
 
   /** 0 until the first directory is applied. */
@@ -28,7 +29,7 @@ public final class Signer {
   private int oldestIndex;
 
   public Signer(byte[] firstKey) {
-    privateKeys.add(firstKey);
+    privateKeys.add(new Ed25519PrivateKeyParameters(firstKey));
   }
 
   /**
@@ -86,7 +87,7 @@ public final class Signer {
 
   public void addKey(SignedRecord rotation, byte[] privateKey) {
     rotations.add(rotation);
-    privateKeys.add(privateKey);
+    privateKeys.add(new Ed25519PrivateKeyParameters(privateKey));
   }
 
   /** Signs for the match id of {@code firstDirectory} from now on, also the earlier rotations. */
@@ -100,7 +101,7 @@ public final class Signer {
 
   /** Checks the signature of the log's first record. Does nothing for later records. */
   void checkFirstKey(Predicate<byte[]> isSignedBy) {
-    if (matchId == 0 && !isSignedBy.test(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
+    if (matchId == 0 && !isSignedBy.test(privateKeys.get(0).generatePublicKey().getEncoded())) {
       throw new StorageFormatException(
           "the match was signed with a different key; use its keys or a new data directory");
     }

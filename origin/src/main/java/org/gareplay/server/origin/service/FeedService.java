@@ -61,8 +61,31 @@ public final class FeedService {
     long replayExpiryUs;
   }
 
-  private record PushedGeneration(
-      long timeUs, SegmentId segment, OriginMessage.Generation message) {}
+  /**
+   * Most renditions have no subscriber, so an announcement is signed only when it is first sent.
+   */
+  private final class PushedGeneration {
+    final long timeUs = context.getNowUs();
+    final SegmentId segment;
+    private final GenerationAnnouncement announcement;
+    private final long signedAtMs;
+    private final byte[] content;
+    private @Nullable SignedRecord record;
+
+    PushedGeneration(GenerationAnnouncement announcement, long signedAtMs, byte[] content) {
+      this.announcement = announcement;
+      this.signedAtMs = signedAtMs;
+      this.content = content;
+      segment = announcement.generation().segment();
+    }
+
+    OriginMessage.Generation createMessage() {
+      if (record == null) {
+        record = state.getSigner().signRecord(announcement, signedAtMs);
+      }
+      return new OriginMessage.Generation(record, content);
+    }
+  }
 
   private final OriginHost host;
   private final ReplicaContext context;
@@ -143,22 +166,21 @@ public final class FeedService {
     pushedPosition = getPosition();
   }
 
-  void pushGeneration(SignedRecord announcement, byte[] content) {
-    SegmentId segment = ((GenerationAnnouncement) announcement.getBody()).generation().segment();
-    OriginMessage.Generation message = new OriginMessage.Generation(announcement, content);
+  void pushGeneration(GenerationAnnouncement announcement, long signedAtMs, byte[] content) {
+    PushedGeneration pushed = new PushedGeneration(announcement, signedAtMs, content);
     expireBacklog();
-    backlog.addLast(new PushedGeneration(context.getNowUs(), segment, message));
+    backlog.addLast(pushed);
     List<Client> receivers = new ArrayList<>();
     subscribers.forEach(
         (client, subscriber) -> {
           if (subscriber.expiryUs >= context.getNowUs()
               && subscriber.carriesVideo
-              && subscriber.selection.containsSegment(state.getDirectory(), segment)) {
+              && subscriber.selection.containsSegment(state.getDirectory(), pushed.segment)) {
             receivers.add(client);
           }
         });
     if (!receivers.isEmpty()) {
-      clients.sendMessage(receivers, message);
+      clients.sendMessage(receivers, pushed.createMessage());
     }
   }
 
@@ -226,7 +248,7 @@ public final class FeedService {
       if (!previous.containsStream(directory, pushed.segment.streamId())
           && subscriber.selection.containsSegment(directory, pushed.segment)
           && state.isPublic(pushed.segment.streamId())) {
-        clients.sendMessage(client, pushed.message);
+        clients.sendMessage(client, pushed.createMessage());
       }
     }
   }

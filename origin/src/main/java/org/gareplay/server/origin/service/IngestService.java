@@ -261,12 +261,8 @@ public final class IngestService {
         chunk,
         (generation, content) ->
             feed.pushGeneration(
-                state
-                    .getSigner()
-                    .signRecord(
-                        new GenerationAnnouncement(
-                            generation, chunk.keyFrame(), chunk.isEndOfSegment()),
-                        nowMs),
+                new GenerationAnnouncement(generation, chunk.keyFrame(), chunk.isEndOfSegment()),
+                nowMs,
                 content));
     if (chunk.isEndOfSegment()) {
       session.builder = null;
