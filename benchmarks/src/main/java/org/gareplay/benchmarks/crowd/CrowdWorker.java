@@ -97,7 +97,7 @@ public final class CrowdWorker {
     // A phone cannot resume another phone's TLS session.
     System.setProperty("io.netty.handler.ssl.openssl.sessionCacheClient", "false");
     CrowdWorker worker = new CrowdWorker();
-    EventLoopGroup loops = EventLoops.createGroup("phones", Integer.parseInt(arguments[2]));
+    EventLoopGroup loops = EventLoops.createPacedGroup("phones", Integer.parseInt(arguments[2]));
     for (int block = Integer.parseInt(arguments[0]);
         block < Integer.parseInt(arguments[1]);
         block++) {

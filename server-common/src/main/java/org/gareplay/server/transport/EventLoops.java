@@ -3,6 +3,7 @@ package org.gareplay.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -19,6 +20,15 @@ public final class EventLoops {
   public static EventLoopGroup createGroup(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  /** Creates threads for thousands of connections with small messages. */
+  public static EventLoopGroup createPacedGroup(String name, int threadCount) {
+    IoHandlerFactory sockets = NioIoHandler.newFactory();
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name, true),
+        executor -> new PacedIoHandler(sockets.newHandler(executor)));
   }
 
   /** Moves an open channel to one of {@code workers}, and then runs {@code onMoved} there. */

@@ -95,7 +95,7 @@ public final class PhoneServer implements AutoCloseable {
         .tag("state", "unenrolled")
         .register(registry);
     int threadCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1));
-    workers = EventLoops.createGroup("phone-io", threadCount);
+    workers = EventLoops.createPacedGroup("phone-io", threadCount);
     handshakeWorkers = EventLoops.createGroup("phone-tls", (threadCount + 1) / 2);
     lagMonitor = new InputLagMonitor(inputs, workers);
     batcher = new MessageBatcher(loop);
