@@ -5,6 +5,7 @@
 - **Fix:** One bit of the TimeReply confirms that a report is counted. `PlaybackBacklog` repeats the others after 15 s in a LatePlayback, with their age.
   The edge detects duplicates by the status's send time, and stores late counts under the minute of their playback. A run without faults has the same bytes on the tower as before.
 - **Rejected:** Adding the unconfirmed counts to the next status needs no message, but puts a whole outage into one minute, which inflates `peak_viewers`, and the edge's limit of two minutes cuts it off.
-- **Limits:** Edges store nothing that identifies a phone, so a report whose confirmation is lost counts twice if the phone then changes its edge. If the status of a switch of cameras is lost
-  and the session survives, the next report counts under the old camera.
+- **Duplicates across edges:** The first fix counted a report twice if its confirmation was lost and the phone then changed its edge. Storing an id for every report would take about 5 MB a minute.
+  An edge now stores only the ids of each phone's latest reports and of those before an interruption, in one file that it replaces. A report that was sent before is stored singly, and `ReportBuilder` drops it if its id is known.
+- **The camera:** The edge inferred it from the previous status, which may be lost. After a switch, the report now names it.
 - **Test:** `LatePlaybackTest`, whose outages fail without the backlog; `MatchReportSimulationTest.outageOfBothEdges_countsTheSkippedSegments`.

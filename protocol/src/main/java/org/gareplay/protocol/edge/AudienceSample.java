@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param viewing by camera name and block
  * @param lateViewing what phones reported late, which {@code viewing} does not include
+ * @param unsettledReportIds all counted reports whose confirmation may have been lost
  * @param titles by camera name
  * @param stalledCameras the venue's cameras whose next segment is overdue now
  * @param towerBytes all bytes sent to phones
@@ -17,6 +18,7 @@ import java.util.Map;
 public record AudienceSample(
     Map<String, Map<Integer, Viewing>> viewing,
     List<LateViewing> lateViewing,
+    List<Long> unsettledReportIds,
     Map<String, String> titles,
     List<String> stalledCameras,
     long towerBytes) {
@@ -27,10 +29,15 @@ public record AudienceSample(
       new AudienceSample(
           Collections.emptyMap(),
           Collections.emptyList(),
+          Collections.emptyList(),
           Collections.emptyMap(),
           Collections.emptyList(),
           0);
 
-  /** The playback of one report that should have arrived {@code ageMs} before the sample. */
-  public record LateViewing(long ageMs, String camera, int block, Viewing viewing) {}
+  /**
+   * Playback that should have been reported {@code ageMs} before the sample.
+   *
+   * @param reportId of the one report, if another edge or process may have counted it; otherwise 0
+   */
+  public record LateViewing(long ageMs, String camera, int block, long reportId, Viewing viewing) {}
 }

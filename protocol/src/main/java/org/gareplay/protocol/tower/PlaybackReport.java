@@ -1,5 +1,6 @@
 package org.gareplay.protocol.tower;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.wire.WireReader;
@@ -9,36 +10,46 @@ import org.gareplay.protocol.wire.WireWriter;
  * What a phone has played since its previous report. It serves the operator's figures only.
  *
  * @param streamId the stream that the application subscribes to now, even if it is stopped, or 0
+ * @param playedStreamId the stream of the outcomes, which is another one after a switch
  * @param outcomeCounts the numbers of full, reduced, key-only and skipped segments
  * @param playedBytes the summed size of the full and reduced segments
  */
-public record PlaybackReport(int streamId, List<Integer> outcomeCounts, int playedBytes) {
+public record PlaybackReport(
+    int streamId, int playedStreamId, List<Integer> outcomeCounts, int playedBytes) {
   public static final PlaybackReport NONE = new PlaybackReport(0, Collections.emptyList(), 0);
 
+  private static final int SWITCHED_FLAG = 1;
+
+  public PlaybackReport(int streamId, List<Integer> outcomeCounts, int playedBytes) {
+    this(streamId, streamId, outcomeCounts, playedBytes);
+  }
+
   public static PlaybackReport readFrom(WireReader reader) {
-    return new PlaybackReport(
-        reader.readInt32(), reader.readList(4, WireReader::readUint8), reader.readInt32());
+    int streamId = reader.readInt32();
+    boolean switched =
+        WireReader.checkRange("playback flags", reader.readUint8(), 0, SWITCHED_FLAG)
+            == SWITCHED_FLAG;
+    int playedStreamId = switched ? reader.readInt32() : streamId;
+    List<Integer> counts = new ArrayList<>();
+    for (int count = WireReader.checkRange("outcome count", reader.readUint8(), 0, 4);
+        count > 0;
+        count--) {
+      counts.add(reader.readUint8());
+    }
+    return new PlaybackReport(streamId, playedStreamId, counts, reader.readInt32());
   }
 
   public boolean hasOutcomes() {
     return outcomeCounts.stream().anyMatch(count -> count > 0);
   }
 
-  /**
-   * Returns this report under the stream that its outcomes belong to. A phone reports as soon as it
-   * switches streams, so that is the stream of its previous report, unless {@code previousStreamId}
-   * is 0.
-   */
-  public PlaybackReport assignToPlayedStream(int previousStreamId) {
-    return previousStreamId == 0
-        ? this
-        : new PlaybackReport(previousStreamId, outcomeCounts, playedBytes);
-  }
-
   public WireWriter writeTo(WireWriter writer) {
-    return writer
-        .writeInt32(streamId)
-        .writeList(outcomeCounts, WireWriter::writeInt8)
-        .writeInt32(playedBytes);
+    writer.writeInt32(streamId).writeInt8(playedStreamId == streamId ? 0 : SWITCHED_FLAG);
+    if (playedStreamId != streamId) {
+      writer.writeInt32(playedStreamId);
+    }
+    writer.writeInt8(outcomeCounts.size());
+    outcomeCounts.forEach(writer::writeInt8);
+    return writer.writeInt32(playedBytes);
   }
 }

@@ -263,11 +263,13 @@ public sealed interface UplinkMessage {
     static final int TYPE_CODE = 50;
 
     /**
-     * One report, under the stream that was played.
+     * One report.
      *
      * @param reportedAtUs the {@code sentAtUs} of its status, by which an edge detects a duplicate
+     * @param sentBefore whether any edge may have counted it
      */
-    public record Entry(long reportedAtUs, long matchId, PlaybackReport report) {}
+    public record Entry(
+        long reportedAtUs, long matchId, boolean sentBefore, PlaybackReport report) {}
 
     static LatePlayback readFrom(WireReader reader) {
       return new LatePlayback(
@@ -278,6 +280,7 @@ public sealed interface UplinkMessage {
                   new Entry(
                       readTimeUs(in, "reportedAtUs"),
                       in.readInt64(),
+                      in.readBoolean(),
                       PlaybackReport.readFrom(in))));
     }
 
@@ -290,7 +293,9 @@ public sealed interface UplinkMessage {
               entries,
               (out, entry) ->
                   entry.report.writeTo(
-                      out.writeInt64(entry.reportedAtUs).writeInt64(entry.matchId)))
+                      out.writeInt64(entry.reportedAtUs)
+                          .writeInt64(entry.matchId)
+                          .writeBoolean(entry.sentBefore)))
           .toByteArray();
     }
   }

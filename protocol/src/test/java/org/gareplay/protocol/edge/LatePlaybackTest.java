@@ -6,10 +6,13 @@ import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +64,44 @@ class LatePlaybackTest {
   }
 
   @Test
+  void shouldIdentifyAReportThatBothEdgesReceive() {
+    playUnreportedSegment();
+    phone.subscribeStream(null);
+    network.interceptor =
+        (link, message) -> link == TestNetwork.Link.DOWNLINK ? List.of() : List.of(message);
+    network.runFor(SECOND_US);
+    network.interceptor = (link, message) -> List.of(message);
+    network.edges.get(0).phonesConnected = false;
+
+    assertEachOutcomeCountedOnce();
+    assertThat(samples.get(1).lateViewing()).hasSize(1);
+  }
+
+  @Test
+  void shouldCountUnderTheNewCameraAfterALostSwitch() {
+    network.interceptor =
+        (link, message) -> link == TestNetwork.Link.UPLINK ? List.of() : List.of(message);
+    phone.subscribeStream("goal-camera");
+    network.runFor(SECOND_US / 10);
+    network.interceptor = (link, message) -> List.of(message);
+    phone.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.Status status && !status.playback().hasOutcomes()
+                ? new UplinkMessage.Ping(status.sentAtUs())
+                : message;
+    for (int index = 0; index < 12; index++) {
+      network.origin.publishSegment(
+          network.origin.captureSegment(TestOrigin.GOAL_CAMERA_ID, 20_000, false));
+      network.runFor(SEGMENT_US);
+    }
+    takeSamples();
+
+    assertThat(samples.get(0).viewing().get("goal-camera").get(0).sumSubscribedMs()).isPositive();
+    assertThat(samples.get(0).viewing().get("live").get(0).sumSubscribedMs())
+        .isLessThanOrEqualTo(10_000);
+  }
+
+  @Test
   void shouldCountUnderTheCameraOfALostReport() {
     playUnreportedSegment();
     phone.towerConnected = false;
@@ -93,6 +134,8 @@ class LatePlaybackTest {
       network.runFor(SECOND_US);
     }
     takeSamples();
+    Set<Long> countedIds = new HashSet<>();
+    samples.forEach(sample -> countedIds.addAll(sample.unsettledReportIds()));
     Viewing total = Viewing.NONE;
     for (AudienceSample sample : samples) {
       for (Viewing viewing :
@@ -100,7 +143,9 @@ class LatePlaybackTest {
         total = total.addViewing(viewing);
       }
       for (AudienceSample.LateViewing late : sample.lateViewing()) {
-        total = total.addViewing(late.viewing());
+        if (late.reportId() == 0 || countedIds.add(late.reportId())) {
+          total = total.addViewing(late.viewing());
+        }
       }
     }
     List<Outcome> outcomes = phone.listOutcomes();

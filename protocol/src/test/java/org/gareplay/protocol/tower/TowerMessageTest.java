@@ -75,8 +75,8 @@ class TowerMessageTest {
                 9,
                 List.of(
                     new UplinkMessage.LatePlayback.Entry(
-                        2, 3, new PlaybackReport(4, List.of(5), 6)))),
-            "32 0000000000000009 0001 0000000000000002 0000000000000003 00000004 0001 05 00000006"),
+                        2, 3, true, new PlaybackReport(4, 7, List.of(5), 6)))),
+            "32 0000000000000009 0001 0000000000000002 0000000000000003 01 00000004 01 00000007 01 05 00000006"),
         arguments(
             new UplinkMessage.DeliveryReport(9, List.of(1, 2), List.of(3, 4, 5), false, true),
             "15 00000009 0002 0001 0002 0003 0004 0005 00 01"),

@@ -5,8 +5,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,6 +45,8 @@ public final class ReportBuilder {
   private final Map<Integer, Intervals> coverageByEdgeId = new TreeMap<>();
   private final Map<String, Intervals> outagesBySource = new TreeMap<>();
   private final Map<Long, Long> towerBytesByMinuteMs = new HashMap<>();
+  private final Map<Long, AudienceRecord.RepeatedReport> repeatedReportsById = new HashMap<>();
+  private final Set<Long> countedReportIds = new HashSet<>();
   private final List<String> missing = new ArrayList<>();
   private long startMs = Long.MAX_VALUE;
   private long endMs = Long.MIN_VALUE;
@@ -92,7 +96,11 @@ public final class ReportBuilder {
         .forEach(
             (lateMinuteMs, viewing) ->
                 viewing.forEach((camera, blocks) -> addViewing(lateMinuteMs, camera, blocks)));
-    if (!record.viewing().isEmpty() || !record.lateViewing().isEmpty()) {
+    record.repeatedReports().forEach(report -> repeatedReportsById.put(report.id(), report));
+    countedReportIds.addAll(record.unsettledReportIds());
+    if (!record.viewing().isEmpty()
+        || !record.lateViewing().isEmpty()
+        || !record.repeatedReports().isEmpty()) {
       startMs = Math.min(startMs, record.startMs());
       endMs = Math.max(endMs, record.endMs());
     }
@@ -122,6 +130,11 @@ public final class ReportBuilder {
 
   /** Throws an {@link IllegalArgumentException} if the match has no viewers. */
   public MatchReport buildReport(String match, List<String> otherMatches) {
+    for (AudienceRecord.RepeatedReport report : repeatedReportsById.values()) {
+      if (countedReportIds.add(report.id())) {
+        addViewing(report.minuteMs(), report.camera(), Map.of(report.block(), report.viewing()));
+      }
+    }
     if (cells.isEmpty()) {
       String others = otherMatches.isEmpty() ? "" : " Other matches: " + otherMatches;
       throw new IllegalArgumentException(

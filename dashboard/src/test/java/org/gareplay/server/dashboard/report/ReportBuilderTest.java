@@ -117,7 +117,8 @@ class ReportBuilderTest {
                 Map.of(),
                 List.of(
                     new AudienceSample.LateViewing(
-                        100_000, "main", 0, new Viewing(0, 0, 0, 20_000, 0, 0))),
+                        100_000, "main", 0, 0, new Viewing(0, 0, 0, 20_000, 0, 0))),
+                List.of(),
                 Map.of(),
                 List.of(),
                 0));
@@ -129,6 +130,39 @@ class ReportBuilderTest {
     assertThat(builder.buildReport("00000000", List.of()).minutes())
         .extracting(MatchReport.Minute::viewers)
         .containsExactly(3.0, 2.0);
+  }
+
+  @Test
+  void countsARepeatedReportOnlyIfNoEdgeHasCountedIt() throws IOException {
+    Viewing minute = new Viewing(60_000, 0, 0, 0, 0, 0);
+    List<AudienceSample.LateViewing> repeated =
+        List.of(
+            new AudienceSample.LateViewing(0, "main", 0, 7, minute),
+            new AudienceSample.LateViewing(0, "main", 0, 9, minute));
+    builder.addEdge(
+        1, recordSample(new AudienceSample(Map.of(), repeated, List.of(), Map.of(), List.of(), 0)));
+    builder.addEdge(
+        0,
+        recordSample(
+            new AudienceSample(
+                Map.of("main", Map.of(0, minute)),
+                repeated.subList(1, 2),
+                List.of(7L),
+                Map.of(),
+                List.of(),
+                0)));
+
+    assertThat(builder.buildReport("00000000", List.of()).total().figures().minutesWatched())
+        .isEqualTo(2);
+  }
+
+  private static String recordSample(AudienceSample sample) throws IOException {
+    try (AudienceStore store = new AudienceStore(null)) {
+      new AudienceRecorder(store).addSample(1, START_MS, true, sample);
+      ByteArrayOutputStream lines = new ByteArrayOutputStream();
+      store.copyRecords("00000000", lines);
+      return lines.toString(UTF_8);
+    }
   }
 
   private static Incident createIncident(String start, String end, String description) {
@@ -148,6 +182,7 @@ class ReportBuilderTest {
               second < 10 || second > 12,
               new AudienceSample(
                   Map.of("main", Map.of(block, viewing)),
+                  List.of(),
                   List.of(),
                   Map.of("main", second < 60 ? "Earlier title" : TITLE),
                   second >= 55 && second <= 65 ? List.of("main") : List.of(),

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.server.transport.Json;
 
@@ -18,6 +19,8 @@ import org.gareplay.server.transport.Json;
  * @param endMs the time of the last sample, which decides the minute
  * @param viewing by camera name and block
  * @param lateViewing what phones reported late, by the start of the minute of its playback
+ * @param repeatedReports late reports that another record may count too
+ * @param unsettledReportIds counted reports that another record may repeat
  * @param titles by camera name
  */
 public record AudienceRecord(
@@ -28,6 +31,10 @@ public record AudienceRecord(
     Map<String, Map<Integer, Viewing>> viewing,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<Long, Map<String, Map<Integer, Viewing>>> lateViewing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RepeatedReport> repeatedReports,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> unsettledReportIds,
     Map<String, String> titles,
     List<Outage> outages) {
   public static final int VERSION = 1;
@@ -46,6 +53,9 @@ public record AudienceRecord(
   public record Outage(String source, long startMs, long endMs) {
     public static final String ORIGIN = "";
   }
+
+  /** One report of a phone, whose {@code id} cannot be linked to that phone. */
+  public record RepeatedReport(long id, long minuteMs, String camera, int block, Viewing viewing) {}
 
   public AudienceRecord {
     if (version != VERSION) {
@@ -98,6 +108,8 @@ public record AudienceRecord(
         towerBytes + next.towerBytes,
         sumViewing(viewing, next.viewing),
         lateSums,
+        Stream.concat(repeatedReports.stream(), next.repeatedReports.stream()).toList(),
+        List.of(),
         allTitles,
         allOutages);
   }

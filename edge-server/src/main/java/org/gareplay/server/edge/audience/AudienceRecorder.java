@@ -18,6 +18,7 @@ public final class AudienceRecorder {
   private @Nullable AudienceRecord current;
   private String currentMatch = "";
   private String currentName = "";
+  private String unsettledName = "";
 
   public AudienceRecorder(AudienceStore store) {
     this.store = store;
@@ -44,6 +45,8 @@ public final class AudienceRecorder {
             sample.towerBytes(),
             sample.viewing(),
             sumLateViewing(timeMs, sample),
+            listRepeatedReports(timeMs, sample),
+            List.of(),
             sample.titles(),
             sources.stream()
                 .map(source -> new AudienceRecord.Outage(source, startMs, timeMs))
@@ -54,15 +57,53 @@ public final class AudienceRecorder {
       // A clock that steps back must not overwrite a record.
       currentName = "%013d-%s".formatted(timeMs, UUID.randomUUID());
     }
+    if (!match.equals(currentMatch)) {
+      unsettledName = "%013d-%s".formatted(timeMs, UUID.randomUUID());
+    }
     current = record;
     currentMatch = match;
     store.putRecord(match, currentName, record);
+    if (!sample.unsettledReportIds().isEmpty()) {
+      // Each sample lists them all, so one record per run holds them.
+      store.putRecord(
+          match,
+          unsettledName,
+          new AudienceRecord(
+              AudienceRecord.VERSION,
+              startMs,
+              timeMs,
+              0,
+              Map.of(),
+              Map.of(),
+              List.of(),
+              sample.unsettledReportIds(),
+              Map.of(),
+              List.of()));
+    }
+  }
+
+  private static List<AudienceRecord.RepeatedReport> listRepeatedReports(
+      long timeMs, AudienceSample sample) {
+    return sample.lateViewing().stream()
+        .filter(late -> late.reportId() != 0)
+        .map(
+            late ->
+                new AudienceRecord.RepeatedReport(
+                    late.reportId(),
+                    AudienceRecord.truncateToMinute(timeMs - late.ageMs()),
+                    late.camera(),
+                    late.block(),
+                    late.viewing()))
+        .toList();
   }
 
   private static Map<Long, Map<String, Map<Integer, Viewing>>> sumLateViewing(
       long timeMs, AudienceSample sample) {
     Map<Long, Map<String, Map<Integer, Viewing>>> sums = new HashMap<>();
     for (AudienceSample.LateViewing late : sample.lateViewing()) {
+      if (late.reportId() != 0) {
+        continue;
+      }
       sums.computeIfAbsent(
               AudienceRecord.truncateToMinute(timeMs - late.ageMs()), minuteMs -> new HashMap<>())
           .computeIfAbsent(late.camera(), camera -> new HashMap<>())

@@ -18,7 +18,7 @@ class AudienceStoreTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final long MATCH_ID = 0xabcdef01_00000001L;
   private static final AudienceSample SAMPLE =
-      new AudienceSample(Map.of(), List.of(), Map.of(), List.of(), 1);
+      new AudienceSample(Map.of(), List.of(), List.of(), Map.of(), List.of(), 1);
 
   @TempDir Path directory;
 

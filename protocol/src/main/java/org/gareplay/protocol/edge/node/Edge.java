@@ -88,7 +88,7 @@ public final class Edge implements EdgeNode {
   private final TowerMeter tower = new TowerMeter();
   private EdgeConfig.Capacity declaredCapacity;
   private final PlaybackLedger ledger = new PlaybackLedger();
-  private final AudienceCounter audience = new AudienceCounter();
+  private final AudienceCounter audience;
 
   private long nextTickUs;
   private long directoryDueUs;
@@ -99,6 +99,7 @@ public final class Edge implements EdgeNode {
     edgeId = config.edgeId();
     this.host = host;
     byte[] ticketSecret = Hex.decode(config.ticketSecretHex());
+    audience = new AudienceCounter(ticketSecret);
     catalogue = new ContentCatalogue(host, engine);
     keys = new KeyService(ticketSecret, catalogue::getSigningKeys);
     counters = new Counters();
@@ -229,11 +230,7 @@ public final class Edge implements EdgeNode {
     }
     ledger.addReport(session.viewer, status.playback());
     audience.addReport(
-        nowUs,
-        session.phoneId,
-        status.block(),
-        status.sentAtUs(),
-        status.playback().assignToPlayedStream(session.getStatus().playback().streamId()));
+        nowUs, session.phoneId, status.block(), status.sentAtUs(), status.playback());
     session.onStatus(nowUs, status);
     recordContact(nowUs, session, status.requestedAtUs());
     sendTimeReply(nowUs, connectionId, status.sentAtUs(), audience.isCounting());

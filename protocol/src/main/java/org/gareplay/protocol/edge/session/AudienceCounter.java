@@ -2,18 +2,23 @@ package org.gareplay.protocol.edge.session;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage.LatePlayback;
+import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +86,11 @@ public final class AudienceCounter {
     private final long[] reportTimesUs = new long[REMEMBERED_REPORT_COUNT];
     private long reportCount;
 
+    /** The reports of the phone's latest message, and when that arrived. */
+    List<Long> latestReportIds = Collections.emptyList();
+
+    long latestAtUs;
+
     boolean isDuplicate(long reportedAtUs) {
       return Arrays.stream(reportTimesUs)
           .limit(reportCount)
@@ -92,15 +102,27 @@ public final class AudienceCounter {
     }
   }
 
-  private record LateKey(long timeS, String camera, int block) {}
+  private record LateKey(long timeS, String camera, int block, long reportId) {}
 
   private final Map<Integer, Camera> camerasByStreamId = new HashMap<>();
   private final Map<Integer, Reporter> reportersByPhoneId = new HashMap<>();
   private final Map<LateKey, Viewing> lateViewing = new HashMap<>();
+
+  /** The last reports before each interruption of a phone's contact with this edge. */
+  private final Set<Long> interruptedReportIds = new LinkedHashSet<>();
+
+  private final byte[] secret;
   private Directory directory = Directory.EMPTY;
   private Map<String, Map<Integer, Viewing>> viewing = new HashMap<>();
   private Map<String, String> titles = new HashMap<>();
   private long sampledTowerBytes;
+
+  /**
+   * All edges have the same {@code secret}, without which nobody can link a report to its phone.
+   */
+  public AudienceCounter(byte[] secret) {
+    this.secret = secret;
+  }
 
   /** Notes a directory or a live manifest. Other records and repetitions have no effect. */
   public void addRecord(SignedRecord record) {
@@ -131,13 +153,15 @@ public final class AudienceCounter {
     return directory.matchId() != 0;
   }
 
-  /** Adds the {@code report} of a status, which must name the stream that was played. */
+  /** Adds the {@code report} of a status. */
   public void addReport(
       long nowUs, int phoneId, int block, long reportedAtUs, PlaybackReport report) {
-    Camera camera = camerasByStreamId.get(report.streamId());
+    Camera camera = camerasByStreamId.get(report.playedStreamId());
     if (camera != null && report.hasOutcomes()) {
       Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
       reporter.addReportTime(reportedAtUs);
+      setLatestReports(
+          nowUs, reporter, Collections.singletonList(deriveReportId(phoneId, reportedAtUs)));
       Viewing added = takeViewing(nowUs / 1000, camera, reporter.allowance, report);
       if (added.sumSubscribedMs() > 0) {
         viewing
@@ -150,8 +174,9 @@ public final class AudienceCounter {
   /** Adds the reports of this match that this edge has not counted, each at its original time. */
   public void addLateReports(long nowUs, int phoneId, int block, LatePlayback late) {
     Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
+    List<Long> reportIds = new ArrayList<>();
     for (LatePlayback.Entry entry : late.entries()) {
-      Camera camera = camerasByStreamId.get(entry.report().streamId());
+      Camera camera = camerasByStreamId.get(entry.report().playedStreamId());
       long ageMs = (late.sentAtUs() - entry.reportedAtUs()) / 1000;
       if (camera == null
           || ((entry.matchId() ^ directory.matchId()) & Directory.ORIGINAL_MATCH_MASK) != 0
@@ -164,10 +189,41 @@ public final class AudienceCounter {
       long timeMs = nowUs / 1000 - ageMs;
       Viewing added = takeViewing(timeMs, camera, reporter.lateAllowance, entry.report());
       if (added.sumSubscribedMs() > 0) {
+        long reportId = deriveReportId(phoneId, entry.reportedAtUs());
+        if (!entry.sentBefore()) {
+          reportIds.add(reportId);
+        }
         lateViewing.merge(
-            new LateKey(timeMs / 1000, camera.getName(), block), added, Viewing::addViewing);
+            new LateKey(timeMs / 1000, camera.getName(), block, entry.sentBefore() ? reportId : 0),
+            added,
+            Viewing::addViewing);
       }
     }
+    setLatestReports(nowUs, reporter, reportIds);
+  }
+
+  private long deriveReportId(int phoneId, long reportedAtUs) {
+    return Sha256.hashBytes(
+                new WireWriter()
+                    .writeString("playback report")
+                    .writeBlob(secret)
+                    .writeInt32(phoneId)
+                    .writeInt64(reportedAtUs)
+                    .toByteArray())
+            .word0()
+        | 1;
+  }
+
+  /**
+   * A phone that goes on reporting at its interval gets the answers, so it repeats nothing
+   * elsewhere.
+   */
+  private void setLatestReports(long nowUs, Reporter reporter, List<Long> reportIds) {
+    if (nowUs - reporter.latestAtUs > 1000L * PlaybackLedger.REPORT_TIMEOUT_MS) {
+      interruptedReportIds.addAll(reporter.latestReportIds);
+    }
+    reporter.latestReportIds = reportIds;
+    reporter.latestAtUs = nowUs;
   }
 
   private Viewing takeViewing(
@@ -210,10 +266,17 @@ public final class AudienceCounter {
         (key, sum) ->
             late.add(
                 new AudienceSample.LateViewing(
-                    nowUs / 1000 - 1000 * key.timeS(), key.camera(), key.block(), sum)));
+                    nowUs / 1000 - 1000 * key.timeS(),
+                    key.camera(),
+                    key.block(),
+                    key.reportId(),
+                    sum)));
     lateViewing.clear();
+    List<Long> unsettledIds = new ArrayList<>(interruptedReportIds);
+    reportersByPhoneId.values().forEach(reporter -> unsettledIds.addAll(reporter.latestReportIds));
     AudienceSample sample =
-        new AudienceSample(viewing, late, titles, stalledCameras, towerBytes - sampledTowerBytes);
+        new AudienceSample(
+            viewing, late, unsettledIds, titles, stalledCameras, towerBytes - sampledTowerBytes);
     viewing = new HashMap<>();
     titles = new HashMap<>();
     sampledTowerBytes = towerBytes;

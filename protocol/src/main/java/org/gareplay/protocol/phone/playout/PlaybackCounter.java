@@ -14,6 +14,7 @@ public final class PlaybackCounter {
 
   private final Map<Outcome, Integer> outcomeCounts = new EnumMap<>(Outcome.class);
   private int playedBytes;
+  private int previousStreamId;
 
   public void addOutcome(Outcome outcome, int byteCount) {
     if (outcomeCounts.getOrDefault(outcome, 0) < MAX_COUNT) {
@@ -28,7 +29,11 @@ public final class PlaybackCounter {
     for (Outcome outcome : Outcome.values()) {
       counts.add(outcomeCounts.getOrDefault(outcome, 0));
     }
-    PlaybackReport report = new PlaybackReport(streamId, counts, playedBytes);
+    // A phone reports as soon as it switches streams, so the outcomes precede the switch.
+    int playedStreamId =
+        previousStreamId == 0 || outcomeCounts.isEmpty() ? streamId : previousStreamId;
+    PlaybackReport report = new PlaybackReport(streamId, playedStreamId, counts, playedBytes);
+    previousStreamId = streamId;
     outcomeCounts.clear();
     playedBytes = 0;
     return report;

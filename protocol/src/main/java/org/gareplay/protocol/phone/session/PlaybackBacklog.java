@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a phone's playback reports until an edge confirms that it has counted them. */
 final class PlaybackBacklog {
-  /** Edges do not know what another has counted, so this outlasts any queue on the tower. */
+  /** This outlasts any queue on the tower, so that few reports are repeated needlessly. */
   private static final long CONFIRMATION_TIMEOUT_US = 15_000_000;
 
   /** Twelve hours of reports that are 7.5 s apart. */
   private static final int MAX_REPORT_COUNT = 5760;
 
   private static final class PendingReport {
-    final LatePlayback.Entry entry;
+    LatePlayback.Entry entry;
     long sentAtUs;
 
     PendingReport(LatePlayback.Entry entry) {
@@ -28,17 +28,14 @@ final class PlaybackBacklog {
   }
 
   private final Deque<PendingReport> pendingReports = new ArrayDeque<>(1);
-  private int previousStreamId;
 
-  /** Adds the {@code report} of the status of {@code nowUs}, even if that could not be sent. */
-  void addReport(long nowUs, long matchId, PlaybackReport report) {
+  /**
+   * Adds the {@code report} of the status of {@code nowUs}, which may not have been {@code sent}.
+   */
+  void addReport(long nowUs, long matchId, boolean sent, PlaybackReport report) {
     if (report.hasOutcomes() && pendingReports.size() < MAX_REPORT_COUNT) {
-      pendingReports.add(
-          new PendingReport(
-              new LatePlayback.Entry(
-                  nowUs, matchId, report.assignToPlayedStream(previousStreamId))));
+      pendingReports.add(new PendingReport(new LatePlayback.Entry(nowUs, matchId, sent, report)));
     }
-    previousStreamId = report.streamId();
   }
 
   /** Removes the reports that {@code reply} confirms. */
@@ -55,7 +52,10 @@ final class PlaybackBacklog {
         break;
       }
       pending.sentAtUs = nowUs;
-      entries.add(pending.entry);
+      LatePlayback.Entry entry = pending.entry;
+      entries.add(entry);
+      pending.entry =
+          new LatePlayback.Entry(entry.reportedAtUs(), entry.matchId(), true, entry.report());
     }
     return entries.isEmpty() ? null : new LatePlayback(nowUs, entries);
   }

@@ -127,7 +127,8 @@ public final class StatusReporter {
       reportedPlacement = survey.getPlacement();
       reportedStreamId = playout.getStreamId();
       PlaybackReport playback = playout.takePlaybackReport();
-      backlog.addReport(timer.getNowUs(), records.getDirectory().matchId(), playback);
+      backlog.addReport(
+          timer.getNowUs(), records.getDirectory().matchId(), !edge.isSearching(), playback);
       edge.sendRequest(
           new UplinkMessage.Status(
               timer.getNowUs(),

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class AudienceCounterTest {
   private static final long NOW_US = 1000 * SECOND_US;
 
-  private final AudienceCounter counter = new AudienceCounter();
+  private final AudienceCounter counter = new AudienceCounter(new byte[32]);
 
   @BeforeEach
   void publishOneSegmentOfEachCamera() {
@@ -41,8 +41,7 @@ class AudienceCounterTest {
 
   @Test
   void shouldCountOutcomesUnderThePreviousStreamAndOnlyOnce() {
-    counter.addReport(
-        NOW_US, 7, 4, 0, new PlaybackReport(2, List.of(4, 3, 2, 1), 0).assignToPlayedStream(1));
+    counter.addReport(NOW_US, 7, 4, 0, new PlaybackReport(2, 1, List.of(4, 3, 2, 1), 0));
 
     AudienceSample sample = counter.takeSample(NOW_US, 500);
     assertThat(sample.viewing()).containsOnlyKeys("main");
@@ -72,16 +71,16 @@ class AudienceCounterTest {
         new LatePlayback(
             300 * SECOND_US,
             List.of(
-                new LatePlayback.Entry(0, 1, createReport(1)),
-                new LatePlayback.Entry(10 * SECOND_US, 1, createReport(2)),
-                new LatePlayback.Entry(20 * SECOND_US, 1L << 32, createReport(2))));
+                new LatePlayback.Entry(0, 1, false, createReport(1)),
+                new LatePlayback.Entry(10 * SECOND_US, 1, false, createReport(2)),
+                new LatePlayback.Entry(20 * SECOND_US, 1L << 32, false, createReport(2))));
     counter.addLateReports(NOW_US, 7, 4, late);
     counter.addLateReports(NOW_US, 7, 4, late);
 
     assertThat(counter.takeSample(NOW_US, 0).lateViewing())
         .containsExactly(
             new AudienceSample.LateViewing(
-                290_000, "goal", 4, new Viewing(2000, 0, 0, 0, 0, 2000 * 3500)));
+                290_000, "goal", 4, 0, new Viewing(2000, 0, 0, 0, 0, 2000 * 3500)));
   }
 
   @Test
@@ -94,7 +93,7 @@ class AudienceCounterTest {
           7,
           0,
           new LatePlayback(
-              60 * SECOND_US, List.of(new LatePlayback.Entry(reportedAtUs, 1, inflated))));
+              60 * SECOND_US, List.of(new LatePlayback.Entry(reportedAtUs, 1, false, inflated))));
     }
 
     assertThat(
