@@ -32,7 +32,7 @@ final class Deployment implements AutoCloseable {
   static final int ORIGIN_COUNT = 3;
   static final int EDGES_PER_SECTOR = 2;
   private static final int TIMEOUT_S = 120;
-  private static final int MIN_EDGE_CORE_COUNT = 3;
+  private static final int MIN_EDGE_CORE_COUNT = 4;
   private static final int RING_COUNT = 5;
 
   /** A host name, unlike a loopback address, makes all connections use TLS. */

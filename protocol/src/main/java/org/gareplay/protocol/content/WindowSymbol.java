@@ -77,6 +77,12 @@ public record WindowSymbol(
         .array();
   }
 
+  /** Returns the length of each result of {@link #encodeSymbol} over {@code window}. */
+  public static int computeLength(List<GenerationInfo> window) {
+    return (window.size() == 1 ? SymbolFormat.ID_BYTES : HEADER_BYTES)
+        + computePayloadBytes(window);
+  }
+
   /** Returns whether a symbol may span the consecutive generations of {@code window}. */
   public static boolean fitsWindow(List<GenerationInfo> window) {
     return window.size() <= MAX_SPAN

@@ -276,11 +276,7 @@ public sealed interface DownlinkMessage {
 
     /** Returns the length of the encoded message. */
     public int getSizeBytes() {
-      int size = HEADER_BYTES;
-      for (byte[] symbol : symbols) {
-        size += Short.BYTES + symbol.length;
-      }
-      return size;
+      return HEADER_BYTES + Short.BYTES * symbols.size() + DeferredSymbols.countBytes(symbols);
     }
 
     /** Appends the encoded message to the big-endian {@code output}, and returns it. */

@@ -78,17 +78,22 @@ public final class ContentCatalogue {
       return sourceSuppliers.get(index);
     }
 
-    /** Returns an encoded symbol, which other callers may share and none may modify. */
-    @Override
-    public byte[] encodeSymbol(int symbolId) {
+    /** Returns an encoder that any thread may use, unlike this entry. */
+    public SymbolEncoder getEncoder() {
       if (encoder == null) {
         encoder = engine.createEncoder(info, content);
       }
+      return encoder;
+    }
+
+    /** Returns an encoded symbol, which other callers may share and none may modify. */
+    @Override
+    public byte[] encodeSymbol(int symbolId) {
       if (symbolId >= info.getSymbolCount()) {
-        return encoder.encodeSymbol(symbolId);
+        return getEncoder().encodeSymbol(symbolId);
       }
       if (sourceSymbolOwners[symbolId] != this) {
-        sourceSymbols[symbolId] = encoder.encodeSymbol(symbolId);
+        sourceSymbols[symbolId] = getEncoder().encodeSymbol(symbolId);
         sourceSymbolOwners[symbolId] = this;
       }
       return sourceSymbols[symbolId];

@@ -400,7 +400,7 @@ final class ShareCutter {
   }
 
   private Supplier<byte[]> codeSymbol(List<ContentCatalogue.Entry> window) {
-    return () -> WindowSymbol.encodeSymbol(listInfos(window), window, random.nextInt());
+    return new CodedSymbolSupplier(window, random);
   }
 
   private static List<GenerationInfo> listInfos(List<ContentCatalogue.Entry> window) {

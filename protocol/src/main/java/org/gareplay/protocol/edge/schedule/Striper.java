@@ -312,9 +312,7 @@ final class Striper {
   }
 
   private static List<byte[]> encodeSymbols(Share share) {
-    List<byte[]> symbols = new ArrayList<>(share.symbols().size());
-    share.symbols().forEach(symbol -> symbols.add(symbol.get()));
-    return symbols;
+    return CodedSymbolSupplier.takeSymbols(share.symbols());
   }
 
   /** Copies the live shares that {@code head} has not transmitted, if a standby awaits them. */
