@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.replication.LogReader.LogRecord;
@@ -36,8 +35,6 @@ final class CompactedLog {
 
   /** Exceeds a block in which each entry has the most deadlines. */
   private static final int MAX_BLOCK_BYTES = 4 << 20;
-
-  private static final int CHECKSUM_WINDOW_BYTES = 256 << 10;
 
   /** The offsets in the log of a block that has notes. */
   private record Range(long startOffset, long endOffset) {}
@@ -141,14 +138,10 @@ final class CompactedLog {
   }
 
   private int computeChecksum(Range range) {
-    CRC32C checksum = new CRC32C();
-    for (long offset = range.startOffset;
-        offset < range.endOffset;
-        offset += CHECKSUM_WINDOW_BYTES) {
-      int length = (int) Math.min(CHECKSUM_WINDOW_BYTES, range.endOffset - offset);
-      checksum.update(disk.readBytes(LogStore.FILE_NAME, offset, length));
-    }
-    return (int) checksum.getValue();
+    return disk.computeChecksum(
+        LogStore.FILE_NAME,
+        range.startOffset,
+        Math.toIntExact(range.endOffset - range.startOffset));
   }
 
   /** Returns the last state record within the loaded blocks. */

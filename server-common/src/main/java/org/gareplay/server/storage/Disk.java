@@ -1,6 +1,7 @@
 package org.gareplay.server.storage;
 
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * A flat directory of append-only files. Writes are readable at once, and durable only after a sync
@@ -18,6 +19,13 @@ public interface Disk extends AutoCloseable {
   long getSize(String name);
 
   byte[] readBytes(String name, long offset, int length);
+
+  /** Returns the CRC-32C of what {@link #readBytes} would return. */
+  default int computeChecksum(String name, long offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(readBytes(name, offset, length));
+    return (int) checksum.getValue();
+  }
 
   /**
    * Creates the file if necessary. The next sync covers all of it, even if {@code bytes} is empty.

@@ -24,6 +24,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in a directory that only one process at a time, and only its owner, may use. */
 public final class FileDisk implements Disk {
@@ -37,12 +39,16 @@ public final class FileDisk implements Disk {
 
   private static final int REWRITE_CHUNK_BYTES = 1 << 20;
 
+  /** Stays in the processor's cache between the read and the checksum. */
+  private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
+
   private interface FileOperation<T> {
     T run() throws IOException;
   }
 
   private final Path directory;
   private final FileChannel lockChannel;
+  private @Nullable ByteBuffer checksumBuffer;
   private Set<Path> modifiedPaths = new LinkedHashSet<>();
   private volatile Set<Path> syncingPaths = Set.of();
   private final AtomicInteger syncedFileCount = new AtomicInteger();
@@ -137,6 +143,27 @@ public final class FileDisk implements Disk {
   @Override
   public byte[] readBytes(String name, long offset, int length) {
     return runOperation(name, () -> readRange(directory.resolve(name), offset, length));
+  }
+
+  @Override
+  public int computeChecksum(String name, long offset, int length) {
+    if (checksumBuffer == null) {
+      checksumBuffer = ByteBuffer.allocateDirect(CHECKSUM_BUFFER_BYTES);
+    }
+    ByteBuffer buffer = checksumBuffer;
+    return runOperation(
+        name,
+        () -> {
+          CRC32C checksum = new CRC32C();
+          try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+            for (int start = 0; start < length; start += CHECKSUM_BUFFER_BYTES) {
+              buffer.clear().limit(Math.min(CHECKSUM_BUFFER_BYTES, length - start));
+              readFully(channel, offset + start, buffer);
+              checksum.update(buffer.flip());
+            }
+          }
+          return (int) checksum.getValue();
+        });
   }
 
   static byte[] readRange(Path file, long offset, int length) throws IOException {

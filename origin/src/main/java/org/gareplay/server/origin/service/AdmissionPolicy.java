@@ -52,7 +52,7 @@ final class AdmissionPolicy {
     Directory.Entry entry = state.findStream(stream);
     if ((entry != null && entry.stopped())
         || (!released && mayOverlapPastStop(stream, capture, captured))) {
-      boolean proven = state.isFanFeed(stream) ? isFeedRemoved(stream, entry) : captured.exact();
+      boolean proven = state.isFanFeed(stream) ? isFeedRemoved(entry) : captured.exact();
       return createRefusal(capture, proven, "an operator stopped stream \"" + stream + "\"");
     }
     return findSupersession(stream, publisherId, capture, captured, standby);
@@ -61,7 +61,7 @@ final class AdmissionPolicy {
   /**
    * A fan's feed has only arrival times, so nothing else proves that its video must not be saved.
    */
-  private boolean isFeedRemoved(String stream, Directory.@Nullable Entry entry) {
+  private boolean isFeedRemoved(Directory.@Nullable Entry entry) {
     return entry == null || state.getCatalogue().isWithdrawnFeed(entry.streamId());
   }
 
