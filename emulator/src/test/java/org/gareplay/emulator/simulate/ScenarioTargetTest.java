@@ -3,7 +3,6 @@ package org.gareplay.emulator.simulate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.gareplay.emulator.KnownIssueError;
 import org.gareplay.emulator.report.Report;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds the shipped scenarios to their targets, on seed 1. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,9 +55,6 @@ class ScenarioTargetTest extends SimulationFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first segment completes late for some viewers",
-      withExceptions = KnownIssueError.class)
   void longClip() throws IOException {
     Report report =
         runSampledScenario(
@@ -72,7 +67,7 @@ class ScenarioTargetTest extends SimulationFixture {
     assertAtLeast(report, "full_share", 0.999);
     assertAtLeast(report, "clip_complete_share", 1);
     assertAtMost(report, "clip_stall_share", 0.01);
-    KnownIssueError.runAssertion(() -> assertAtMost(report, "clip_start_p95_ms", 2000));
+    assertAtMost(report, "clip_start_p95_ms", 2000);
   }
 
   @Test

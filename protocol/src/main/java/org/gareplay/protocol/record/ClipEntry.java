@@ -243,6 +243,22 @@ public record ClipEntry(
         : listAngles().stream().filter(clip -> clip.name.equals(angleName)).findAny().orElse(null);
   }
 
+  /** Returns a number that names this angle of this entry within the match. */
+  public int getAngleId() {
+    int angleIndex = 0;
+    while (moment != null
+        && angleIndex < moment.angles().size() - 1
+        && moment.angles().get(angleIndex).streamId() != streamId) {
+      angleIndex++;
+    }
+    return sequence * Directory.MAX_STREAM_COUNT + angleIndex;
+  }
+
+  /** Returns the {@link #sequence} of the entry that holds the angle {@code angleId}. */
+  public static int getSequence(int angleId) {
+    return angleId / Directory.MAX_STREAM_COUNT;
+  }
+
   /** Returns the position of the in point on the moment's timeline, or 0 without a moment. */
   public int getMomentStartMs() {
     return moment == null

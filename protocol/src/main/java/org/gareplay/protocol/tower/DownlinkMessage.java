@@ -34,6 +34,9 @@ public sealed interface DownlinkMessage {
           new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
+      case PushNotice.TYPE_CODE ->
+          new PushNotice(
+              reader.readInt32(), reader.readList(PushBatch.MAX_COUNT, PushBatch::readFrom));
       case Redirect.TYPE_CODE -> new Redirect(reader.readUint8());
       case Checksums.TYPE_CODE ->
           new Checksums(reader.readInt64(), reader.readInt64(), reader.readBlob());
@@ -229,6 +232,24 @@ public sealed interface DownlinkMessage {
     }
   }
 
+  /**
+   * Answers a new {@link UplinkMessage.ClipInterest}, and follows with each further batch.
+   *
+   * @param batches the recent and the planned ones, in order; empty if the clip is not pushed
+   */
+  record PushNotice(int clipId, List<PushBatch> batches) implements DownlinkMessage {
+    static final int TYPE_CODE = 60;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt32(clipId)
+          .writeList(batches, PushBatch::writeTo)
+          .toByteArray();
+    }
+  }
+
   /** Answers a {@link UplinkMessage.TimeProofRequest}; the phone broadcasts {@code proof}. */
   record TimeProofDelivery(FrameBody.TimeProof proof) implements DownlinkMessage {
     static final int TYPE_CODE = 13;
@@ -244,6 +265,7 @@ public sealed interface DownlinkMessage {
   /**
    * Encoded symbols of one generation.
    *
+   * @param pushed whether a {@code live} stripe belongs to a pushed clip, and so has no deadline
    * @param optional whether the frames only fill turns that nothing else needs
    * @param quota how many frames a head transmits for it: these symbols, then recoded ones; 0 for a
    *     direct download
@@ -252,23 +274,39 @@ public sealed interface DownlinkMessage {
       long generationId,
       long edgeTimeUs,
       boolean live,
+      boolean pushed,
       boolean optional,
       int quota,
       List<byte[]> symbols)
       implements DownlinkMessage {
     static final int TYPE_CODE = 7;
     static final int HEADER_BYTES = 23;
+    private static final int PUSHED_KIND = 2;
 
     public Stripe(
         long generationId, long edgeTimeUs, boolean live, int quota, List<byte[]> symbols) {
       this(generationId, edgeTimeUs, live, false, quota, symbols);
     }
 
+    public Stripe(
+        long generationId,
+        long edgeTimeUs,
+        boolean live,
+        boolean optional,
+        int quota,
+        List<byte[]> symbols) {
+      this(generationId, edgeTimeUs, live, false, optional, quota, symbols);
+    }
+
     static Stripe readFrom(WireReader reader) {
+      long generationId = reader.readInt64();
+      long edgeTimeUs = reader.readInt64();
+      int kind = WireReader.checkRange("stripe kind", reader.readUint8(), 0, PUSHED_KIND);
       return new Stripe(
-          reader.readInt64(),
-          reader.readInt64(),
-          reader.readBoolean(),
+          generationId,
+          edgeTimeUs,
+          kind > 0,
+          kind == PUSHED_KIND,
           reader.readBoolean(),
           reader.readUint16(),
           reader.readList(GenerationInfo.MAX_SYMBOL_COUNT, in -> in.readBytes(in.readUint16())));
@@ -282,7 +320,7 @@ public sealed interface DownlinkMessage {
     /** Appends the encoded message to the big-endian {@code output}, and returns it. */
     public ByteBuffer writeTo(ByteBuffer output) {
       output.put((byte) TYPE_CODE).putLong(generationId).putLong(edgeTimeUs);
-      output.put((byte) (live ? 1 : 0)).put((byte) (optional ? 1 : 0));
+      output.put((byte) (pushed ? PUSHED_KIND : live ? 1 : 0)).put((byte) (optional ? 1 : 0));
       output.putShort((short) quota).putShort((short) symbols.size());
       for (byte[] symbol : symbols) {
         output.putShort((short) symbol.length).put(symbol);

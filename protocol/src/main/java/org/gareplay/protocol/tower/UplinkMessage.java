@@ -43,6 +43,7 @@ public sealed interface UplinkMessage {
           new SymbolRequest(
               SegmentId.readFrom(reader),
               reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom),
+              reader.readBoolean(),
               reader.readBoolean());
       case StripeRequest.TYPE_CODE ->
           new StripeRequest(FrameBody.ReplayRequest.Part.readFrom(reader), reader.readInt64());
@@ -57,6 +58,9 @@ public sealed interface UplinkMessage {
       case DeliveryReport.TYPE_CODE -> DeliveryReport.readFrom(reader);
       case HearingReport.TYPE_CODE -> HearingReport.readFrom(reader);
       case LatePlayback.TYPE_CODE -> LatePlayback.readFrom(reader);
+      case ClipInterest.TYPE_CODE ->
+          new ClipInterest(
+              reader.readInt32(), reader.readUint16(), reader.readUint16(), reader.readBoolean());
       case Leave.TYPE_CODE -> new Leave(reader.readInt8());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
@@ -587,8 +591,10 @@ public sealed interface UplinkMessage {
    * Asks for a direct download, which the edge admits from its budget or ignores.
    *
    * @param early whether it only shortens the wait, so that a later request would still be in time
+   * @param forClip whether a camera's saved segment is for a cut, and so has no claim to the slots
+   *     and bytes of recovery
    */
-  record SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early)
+  record SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early, boolean forClip)
       implements UplinkMessage {
     /** The most that an edge sends of a dependent layer: one generation of the largest size. */
     public static final int MAX_LAYER_BYTES =
@@ -600,12 +606,17 @@ public sealed interface UplinkMessage {
       this(segment, deficits, false);
     }
 
+    public SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early) {
+      this(segment, deficits, early, false);
+    }
+
     @Override
     public byte[] toBytes() {
       return segment
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(deficits, (out, deficit) -> deficit.writeTo(out))
           .writeBoolean(early)
+          .writeBoolean(forClip)
           .toByteArray();
     }
   }
@@ -625,6 +636,32 @@ public sealed interface UplinkMessage {
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeInt64(generationId)
           .writeBoolean(personal)
+          .toByteArray();
+    }
+  }
+
+  /**
+   * The phone lacks most of a clip from {@code firstIndex} to before {@code endIndex}. An empty
+   * range ends the interest.
+   *
+   * @param clipId see {@link org.gareplay.protocol.record.ClipEntry#getAngleId}
+   * @param waiting false if it has requested another angle of the same moment
+   */
+  record ClipInterest(int clipId, int firstIndex, int endIndex, boolean waiting)
+      implements UplinkMessage {
+    /** A waiting phone repeats its interest this often. */
+    public static final long RENEWAL_INTERVAL_US = 1_000_000;
+
+    static final int TYPE_CODE = 60;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt32(clipId)
+          .writeInt16(firstIndex)
+          .writeInt16(endIndex)
+          .writeBoolean(waiting)
           .toByteArray();
     }
   }

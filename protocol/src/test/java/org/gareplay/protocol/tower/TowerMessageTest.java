@@ -61,7 +61,8 @@ class TowerMessageTest {
             "04 01 0000004d00000005"),
         arguments(
             new UplinkMessage.SymbolRequest(SEGMENT, List.of(new Deficit(9, 3))),
-            "05 0000004d 00000005 0001 0000000000000009 0003 00"),
+            "05 0000004d 00000005 0001 0000000000000009 0003 00 00"),
+        arguments(new UplinkMessage.ClipInterest(33, 10, 35, true), "3c 00000021 000a 0023 01"),
         arguments(
             new UplinkMessage.StripeRequest(
                 new FrameBody.ReplayRequest.Part(SEGMENT, List.of(0, 255, 7)), 2),
@@ -96,6 +97,12 @@ class TowerMessageTest {
         arguments(new DownlinkMessage.TicketRejected(5, true), "02 05 01"),
         arguments(new DownlinkMessage.KeyDelivery(GRANT), "28" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Dismissal(), "03"),
+        arguments(
+            new DownlinkMessage.PushNotice(33, List.of(new PushBatch(10, 20, 2, 7, 9))),
+            "3c 00000021 0001 000a 0014 02 0000000000000007 00000009"),
+        arguments(
+            new DownlinkMessage.Stripe(1, 2, true, true, false, 3, List.of(new byte[] {9})),
+            "07 0000000000000001 0000000000000002 02 00 0003 0001 0001 09"),
         arguments(new DownlinkMessage.ProbeRequest(), "1f"),
         arguments(
             new DownlinkMessage.LeaseRenewals(

@@ -164,7 +164,7 @@ public final class DirectDownloads {
       return;
     }
     if (!catalogue.isLive(nowUs, message.segment())) {
-      if (catalogue.isRecovery(nowUs, message.segment())) {
+      if (!message.forClip() && catalogue.isRecovery(nowUs, message.segment())) {
         recoveryTimesUs.put(session.phoneId, nowUs);
       }
       transfers

@@ -58,11 +58,35 @@ public final class ContentCatalogue {
     private @Nullable SymbolEncoder encoder;
     private long usedAtUs;
 
+    /** The {@linkplain ClipEntry#getAngleId clip} that pushes this copy, or 0. */
+    private int clipId;
+
     private Entry(GenerationInfo info, SignedRecord record, byte[] content, long nowUs) {
       this.info = info;
       this.record = record;
       this.content = content;
       usedAtUs = nowUs;
+    }
+
+    /** Returns a copy that is striped from {@code nowUs} on, like a live generation. */
+    public Entry createPushedCopy(long nowUs, SignedRecord manifest, int pushedClipId) {
+      Entry copy = new Entry(info, manifest, content, nowUs);
+      copy.clipId = pushedClipId;
+      return copy;
+    }
+
+    public boolean isPushed() {
+      return clipId != 0;
+    }
+
+    /** Returns what the generations of one window have in common: a camera, or a pushed clip. */
+    public long getFlowId() {
+      return ((long) clipId << Integer.SIZE) + info.segment().streamId();
+    }
+
+    /** Returns when the origin announced it live, or when its push released it. */
+    public long getReleasedAtMs() {
+      return isPushed() ? usedAtUs / 1000 : record.getSignedAtMs();
     }
 
     public byte[] computeChecksums(long seed) {
@@ -157,6 +181,22 @@ public final class ContentCatalogue {
             || !publishedNames.isEmpty());
   }
 
+  /** Returns the clip of an {@linkplain ClipEntry#getAngleId angle id} if phones may play it. */
+  public @Nullable ClipEntry findPlayableAngle(int angleId) {
+    SignedRecord record = clipsBySequence.get(ClipEntry.getSequence(angleId));
+    if (record == null) {
+      return null;
+    }
+    ClipEntry entry = (ClipEntry) record.getBody();
+    SignedRecord newest = clipsByName.getOrDefault(RecordKey.forClipName(entry.name()), record);
+    return entry.withdrawn() || ((ClipEntry) newest.getBody()).withdrawn()
+        ? null
+        : entry.listAngles().stream()
+            .filter(angle -> angle.getAngleId() == angleId && isDistributable(angle.streamId()))
+            .findAny()
+            .orElse(null);
+  }
+
   /** Returns whether {@code record} comes from a replica that has missed a key rotation. */
   private boolean hasRetiredKey(SignedRecord record) {
     return directoryRecord != null && record.getKeyIndex() < directoryRecord.getKeyIndex();
@@ -192,6 +232,16 @@ public final class ContentCatalogue {
       entry.usedAtUs = nowUs;
     }
     return entry;
+  }
+
+  /** Fetches {@code segment} unless all of it is cached. */
+  public void prefetchSegment(long nowUs, SegmentId segment) {
+    SignedRecord record = loadManifest(nowUs, segment);
+    if (record != null) {
+      ((Manifest) record.getBody())
+          .generations()
+          .forEach(generation -> loadGeneration(nowUs, segment, generation.id()));
+    }
   }
 
   /** Returns a cached manifest. On a miss it fetches the segment and returns null. */

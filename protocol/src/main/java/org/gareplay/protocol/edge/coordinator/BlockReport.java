@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param slowRecovery whether a recovery needs more downlinks than its heads have
  * @param visitorBlocks the ticket's block of each phone from another sector that downloads here
- * @param clips the clips that the edge would push to the block
  */
 public record BlockReport(
     int block,
@@ -39,7 +38,6 @@ public record BlockReport(
     boolean remoteGroup,
     boolean slowRecovery,
     List<Integer> visitorBlocks,
-    List<Demand> clips,
     List<Sample> samples) {
   private static final int MAX_PHONE_COUNT = 0xffff;
 
@@ -108,7 +106,6 @@ public record BlockReport(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readList(MAX_PHONE_COUNT, WireReader::readUint16),
-        reader.readList(Demand.MAX_CLIP_COUNT, Demand::readFrom),
         reader.readList(MAX_PHONE_COUNT, Sample::readFrom));
   }
 
@@ -131,7 +128,6 @@ public record BlockReport(
         .writeBoolean(report.remoteGroup)
         .writeBoolean(report.slowRecovery)
         .writeList(report.visitorBlocks, WireWriter::writeInt16)
-        .writeList(report.clips, Demand::writeTo)
         .writeList(report.samples, Sample::writeTo);
   }
 }

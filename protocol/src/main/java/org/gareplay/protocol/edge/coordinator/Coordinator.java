@@ -45,6 +45,7 @@ public final class Coordinator {
   private final EdgeHost host;
   private final VenueMap venue;
   private final RenditionRates rates;
+  private final Supplier<Map<Integer, List<Demand>>> clipDemands;
   private final Map<Integer, Reports> reportsByEdgeId = new TreeMap<>();
 
   /** Null unless this edge has decided the schedule that is in force. */
@@ -62,7 +63,16 @@ public final class Coordinator {
   private long echoedAtUs = Times.NEVER_US;
   private long connectedSinceUs;
 
-  public Coordinator(int edgeId, EdgeHost host, VenueMap venue, RenditionRates rates) {
+  /**
+   * Creates the role; {@code clipDemands} returns those of pushed clips by a block of their zone.
+   */
+  public Coordinator(
+      int edgeId,
+      EdgeHost host,
+      VenueMap venue,
+      RenditionRates rates,
+      Supplier<Map<Integer, List<Demand>>> clipDemands) {
+    this.clipDemands = clipDemands;
     this.edgeId = edgeId;
     this.host = host;
     this.venue = venue;
@@ -186,6 +196,7 @@ public final class Coordinator {
     }
     List<BlockReport> reports =
         current == null ? reportSupplier.get() : collectReports(nowUs, reportSupplier.get());
+    Map<Integer, List<Demand>> clips = clipDemands.get();
     VenuePlanner previousPlanner = current == null ? null : planner;
     planSuperseded = false;
     pendingPlan =
@@ -195,7 +206,8 @@ public final class Coordinator {
                   previousPlanner == null
                       ? new VenuePlanner(nowUs, venue, radio, rates, current)
                       : previousPlanner;
-              return new Plan(used, radioHash, used.planZones(nowUs, current, reports, directory));
+              return new Plan(
+                  used, radioHash, used.planZones(nowUs, current, reports, clips, directory));
             },
             host::runInBackground);
     return true;

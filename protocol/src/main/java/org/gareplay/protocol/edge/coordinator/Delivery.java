@@ -48,7 +48,7 @@ public record Delivery(
    * Whatever its size, a segment costs about six symbols more: the copies of its records, and the
    * padding and margins of two generations. The loads at which stands fail give the same figure.
    */
-  private static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
+  static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
 
   /** Assumes a loss of 30 %. Under spatial reuse, about 40 % of the slots are in range. */
   static Delivery assumeDelivery(boolean spatialReuse) {

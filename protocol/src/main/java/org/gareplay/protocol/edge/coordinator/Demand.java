@@ -1,9 +1,8 @@
 package org.gareplay.protocol.edge.coordinator;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
-import org.gareplay.protocol.wire.WireReader;
-import org.gareplay.protocol.wire.WireWriter;
 
 /**
  * The capacity that one camera or pushed clip can use.
@@ -23,21 +22,11 @@ public record Demand(int id, List<Integer> renditionKbps, int audience, int floo
     return rendition == UtilityAllocator.DECLINED ? 0 : renditionKbps.get(rendition);
   }
 
-  static Demand readFrom(WireReader reader) {
-    int id = reader.readInt32();
-    List<Integer> renditionKbps =
-        reader.readList(
-            StreamFormat.MAX_RENDITION_COUNT,
-            in -> in.readInt32("rendition bitrate", 1, Integer.MAX_VALUE));
-    WireReader.checkRange("rendition count", renditionKbps.size(), 1, Integer.MAX_VALUE);
-    return new Demand(id, renditionKbps, reader.readUint16(), reader.readInt32());
-  }
-
-  static void writeTo(WireWriter writer, Demand demand) {
-    writer
-        .writeInt32(demand.id)
-        .writeList(demand.renditionKbps, WireWriter::writeInt32)
-        .writeInt16(demand.audience)
-        .writeInt32(demand.floorKbps);
+  /** Returns {@code format} with the capacity that each rendition takes as a pushed clip. */
+  public static StreamFormat addOverhead(StreamFormat format) {
+    int overheadKbps = (int) (1000 * Delivery.SEGMENT_OVERHEAD_KILOBITS / format.segmentMs());
+    List<Integer> kbps = new ArrayList<>(format.renditionKbps());
+    kbps.replaceAll(videoKbps -> Math.min(StreamFormat.MAX_KBPS, videoKbps + overheadKbps));
+    return new StreamFormat(format.segmentMs(), format.gopMs(), kbps);
   }
 }

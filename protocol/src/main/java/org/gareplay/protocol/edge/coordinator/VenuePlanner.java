@@ -57,6 +57,7 @@ final class VenuePlanner {
       long nowUs,
       @Nullable VenueSchedule previous,
       Collection<BlockReport> reports,
+      Map<Integer, List<Demand>> clipsByBlock,
       Directory directory) {
     List<ZoneSchedule> previousZones =
         previous == null ? Collections.emptyList() : previous.zones();
@@ -75,9 +76,11 @@ final class VenuePlanner {
     List<ZoneSchedule> zones = new ArrayList<>();
     for (List<Integer> blockIds : topology.listZones()) {
       List<BlockReport> zoneReports = new ArrayList<>();
+      List<Demand> clips = new ArrayList<>();
       Map<Integer, Integer> weightsByZoneIndex = new TreeMap<>();
       for (int block : blockIds) {
         zoneReports.addAll(reportsByBlock.getOrDefault(block, Collections.emptyList()));
+        clips.addAll(clipsByBlock.getOrDefault(block, Collections.emptyList()));
         weightsByZoneIndex.merge(zoneIndexesByBlock[block], weightsByBlock[block], Integer::sum);
       }
       // A zone continues the previous one that had most of its phones.
@@ -91,6 +94,7 @@ final class VenuePlanner {
               zone,
               blockIds,
               zoneReports,
+              clips.subList(0, Math.min(clips.size(), Demand.MAX_CLIP_COUNT)),
               directory));
     }
     return zones;
@@ -102,6 +106,7 @@ final class VenuePlanner {
       @Nullable ZoneSchedule previous,
       List<Integer> blockIds,
       List<BlockReport> reports,
+      List<Demand> clips,
       Directory directory) {
     ZoneSchedule zone = previous == null ? createFirstSchedule(nowUs) : previous;
     Reception reception = new Reception(reports, zone.measuredFromUs());
@@ -162,7 +167,7 @@ final class VenuePlanner {
       delivery =
           started && nowUs - measuredFromUs < SETTLING_US ? delivery.limitTo(assumed) : assumed;
     }
-    ZoneDemands demands = ZoneDemands.sumDemands(blocks, reports, directory);
+    ZoneDemands demands = ZoneDemands.sumDemands(blocks, reports, directory, clips);
     // Without a measurement, losses count only while a new plan explains that. An outage does not.
     boolean measuring = nowUs - measuredFromUs < MEASURING_US;
     boolean reporting = measurable || (measuring && started);

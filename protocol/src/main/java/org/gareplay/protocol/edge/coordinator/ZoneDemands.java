@@ -1,11 +1,9 @@
 package org.gareplay.protocol.edge.coordinator;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.record.Directory;
 
@@ -22,7 +20,10 @@ record ZoneDemands(
     int playoutDelayMs) {
   /** Sums the {@code reports} of the zone's {@code blocks}. */
   static ZoneDemands sumDemands(
-      List<ZoneSchedule.Block> blocks, Collection<BlockReport> reports, Directory directory) {
+      List<ZoneSchedule.Block> blocks,
+      Collection<BlockReport> reports,
+      Directory directory,
+      List<Demand> clips) {
     Map<Integer, Integer> audiencesByStreamId = new HashMap<>();
     for (BlockReport report : reports) {
       int streamCount = Math.min(report.viewerCounts().size(), directory.streams().size());
@@ -36,7 +37,7 @@ record ZoneDemands(
     return new ZoneDemands(
         listWatchedStreams(blocks, directory),
         audiencesByStreamId,
-        listClips(reports),
+        clips,
         directory.playoutDelayMs());
   }
 
@@ -54,22 +55,5 @@ record ZoneDemands(
         .filter(
             stream -> !stream.stopped() && (mask >> directory.getRank(stream.streamId()) & 1) != 0)
         .collect(Collectors.toList());
-  }
-
-  /** Returns one demand per pushed clip, with the bitrates of the report with the highest floor. */
-  private static List<Demand> listClips(Collection<BlockReport> reports) {
-    Map<Integer, Demand> demandsById = new TreeMap<>();
-    for (BlockReport report : reports) {
-      report.clips().forEach(clip -> demandsById.merge(clip.id(), clip, ZoneDemands::mergeDemands));
-    }
-    List<Demand> demands = new ArrayList<>(demandsById.values());
-    demands.sort((first, second) -> Integer.compare(second.audience(), first.audience()));
-    return demands.subList(0, Math.min(demands.size(), Demand.MAX_CLIP_COUNT));
-  }
-
-  private static Demand mergeDemands(Demand first, Demand second) {
-    Demand kept = second.floorKbps() > first.floorKbps() ? second : first;
-    return new Demand(
-        kept.id(), kept.renditionKbps(), first.audience() + second.audience(), kept.floorKbps());
   }
 }

@@ -48,6 +48,10 @@ public record ZoneSchedule(
     return (double) block.slots.size() / plan.slotCount();
   }
 
+  public boolean containsBlock(int blockId) {
+    return blocks.stream().anyMatch(block -> block.id == blockId);
+  }
+
   /** Returns the copies of the video that {@code block} needs from the tower. */
   public double getSupplyShare(Block block) {
     return Math.min(1, load.supplyRatio() * getSlotShare(block));

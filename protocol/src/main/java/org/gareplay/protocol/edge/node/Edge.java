@@ -22,7 +22,7 @@ import org.gareplay.protocol.edge.admission.ChecksumService;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.schedule.ClipPopularity;
+import org.gareplay.protocol.edge.push.ClipPusher;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.schedule.TowerMeter;
 import org.gareplay.protocol.edge.session.AudienceCounter;
@@ -33,7 +33,6 @@ import org.gareplay.protocol.edge.session.RecordService;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Frame;
-import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -84,7 +83,7 @@ public final class Edge implements EdgeNode {
   private final RecordService records;
   private final Sector sector;
   private final SectorScheduler scheduler;
-  private final ClipPopularity popularity = new ClipPopularity();
+  private final ClipPusher pusher;
   private final TowerMeter tower = new TowerMeter();
   private EdgeConfig.Capacity declaredCapacity;
   private final PlaybackLedger ledger = new PlaybackLedger();
@@ -116,7 +115,8 @@ public final class Edge implements EdgeNode {
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     directDownloads = new DirectDownloads(catalogue, downlink, downloaders, random, counters);
     checksums = new ChecksumService(catalogue, downlink, capacity, counters, ticketSecret);
-    scheduler = new SectorScheduler(config, host, catalogue, capacity, counters);
+    pusher = new ClipPusher(edgeId, host, catalogue, downlink, counters);
+    scheduler = new SectorScheduler(config, host, catalogue, capacity, counters, pusher);
     records = new RecordService(catalogue, scheduler, downlink);
     sector =
         new Sector(
@@ -289,23 +289,16 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.RelayReport report) {
       cluster.scheduler.onRelayReport(nowUs, session, report);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
-      ClipEntry popular = popularity.countRequest(session.phoneId, request.key());
-      if (popular != null) {
-        sector
-            .getClusters()
-            .forEach(
-                served ->
-                    served.scheduler.pushClip(
-                        nowUs, popular, request.key().getSegment().rendition()));
-      }
       records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
-      if (!request.early()) {
+      if (!request.early() && !request.forClip()) {
         cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
       }
       directDownloads.addRequest(
           nowUs, session, cluster.scheduler.removeShedLayers(nowUs, request));
 
+    } else if (message instanceof UplinkMessage.ClipInterest interest) {
+      pusher.onInterest(nowUs, session, interest);
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
       downlink.sendMessage(
           session.connectionId,
@@ -356,10 +349,7 @@ public final class Edge implements EdgeNode {
     if (!catalogue.addRecord(record)) {
       return;
     }
-    if (record.getBody() instanceof ClipEntry clip
-        && catalogue.getDirectory().getRank(clip.firstSegment().streamId()) < 0) {
-      popularity.addUpload(clip);
-    } else if (record.getBody() instanceof Manifest manifest) {
+    if (record.getBody() instanceof Manifest manifest) {
       if (1000 * manifest.deadlineMs() < nowUs
           || catalogue.getTimelines().isSkipped(manifest.segment())) {
         return;
@@ -405,6 +395,8 @@ public final class Edge implements EdgeNode {
   public void onEdgeMessage(long nowUs, byte[] message) {
     if (BlockOwners.isReport(message)) {
       sector.onOwnerReport(nowUs, message);
+    } else if (ClipPusher.acceptsMessage(message)) {
+      pusher.onEdgeMessage(nowUs, message);
     } else {
       scheduler.onEdgeMessage(nowUs, message);
     }

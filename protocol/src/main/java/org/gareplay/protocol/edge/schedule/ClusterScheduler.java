@@ -17,7 +17,6 @@ import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
@@ -141,7 +140,6 @@ public final class ClusterScheduler {
             .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
             .map(session -> session.getStatus().ticket().block())
             .collect(Collectors.toList()),
-        Collections.emptyList(),
         ledger.listSamples(nowUs, sentCounts));
   }
 
@@ -195,8 +193,20 @@ public final class ClusterScheduler {
     live.updateDemand(nowUs);
   }
 
-  public void pushClip(long nowUs, ClipEntry clip, int rendition) {
-    saved.getQueue().pushClip(nowUs, clip, rendition);
+  /** Stripes a generation of a pushed clip like a live one; {@code last} also ends its window. */
+  void pushGeneration(long nowUs, ContentCatalogue.Entry entry, boolean last) {
+    ClusterPart current = part;
+    saved.getQueue().yieldToPush(entry.info.segment());
+    if (current != null && canStripe(nowUs, links.listSenders(nowUs))) {
+      addLiveShare(nowUs, entry, current);
+      if (last) {
+        striper.addShare(cutter.cutFinalShare(nowUs, entry.getFlowId(), current));
+      }
+    }
+  }
+
+  private boolean canStripe(long nowUs, List<HeadLink> senders) {
+    return leases.isReady(nowUs) && senders.stream().anyMatch(link -> link.head.supplied);
   }
 
   public void onStripeRequest(long nowUs, Session session, UplinkMessage.StripeRequest request) {
@@ -249,20 +259,22 @@ public final class ClusterScheduler {
   private List<HeadLink> stripeLiveVideo(long nowUs, Deque<LiveGeneration> window) {
     ClusterPart current = part;
     List<HeadLink> senders = links.listSenders(nowUs);
-    if (current == null
-        || !leases.isReady(nowUs)
-        || senders.stream().noneMatch(link -> link.head.supplied)) {
+    if (current == null || !canStripe(nowUs, senders)) {
       return Collections.emptyList();
     }
     live.takeGenerations(nowUs, window, current)
-        .forEach(entry -> addLiveShare(nowUs, entry, current));
+        .forEach(
+            entry -> {
+              addLiveShare(nowUs, entry, current);
+              remoteSupply.supplyGeneration(nowUs, entry);
+            });
     striper.sendShares(
         nowUs, current, BURST_RATE_FACTOR * sector.getAllowanceKbps(current), senders);
     return senders;
   }
 
   private void addLiveShare(long nowUs, ContentCatalogue.Entry entry, ClusterPart current) {
-    Share closing = cutter.cutClosingShare(nowUs, entry.info.segment(), current);
+    Share closing = cutter.cutClosingShare(nowUs, entry.getFlowId(), entry.info.segment(), current);
     if (closing != null) {
       striper.addShare(closing);
     }
@@ -275,7 +287,6 @@ public final class ClusterScheduler {
             (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
                 - saved.getRecoveryHorizonUs(nowUs),
             saved.isSaturatedByRecovery(nowUs)));
-    remoteSupply.supplyGeneration(nowUs, entry);
   }
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {

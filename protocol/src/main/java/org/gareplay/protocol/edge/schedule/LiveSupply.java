@@ -157,6 +157,6 @@ final class LiveSupply {
               catalogue.loadGeneration(nowUs, segment, deficit.generationId());
           return entry == null || !entry.info.keyLayer();
         });
-    return new UplinkMessage.SymbolRequest(segment, deficits, request.early());
+    return new UplinkMessage.SymbolRequest(segment, deficits, request.early(), request.forClip());
   }
 }

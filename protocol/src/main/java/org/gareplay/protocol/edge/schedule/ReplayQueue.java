@@ -31,8 +31,6 @@ final class ReplayQueue {
   private static final int MAX_REQUEST_COUNT =
       ClipEntry.MAX_DURATION_MS / StreamFormat.MIN_SEGMENT_MS;
 
-  private static final int PUSH_PHONE_ID = -1;
-
   /** A request within this time of a generation's release does not count its frames yet. */
   private static final long HOLDOFF_US = 2_000_000;
 
@@ -138,8 +136,7 @@ final class ReplayQueue {
       request.part = request.part.mergeWith(part);
       request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
       request.readyAtUs = Math.min(request.readyAtUs, nowUs + MERGE_DELAY_US);
-      request.expiresAtUs =
-          phoneId == PUSH_PHONE_ID ? request.expiresAtUs : nowUs + REQUEST_LIFETIME_US;
+      request.expiresAtUs = nowUs + REQUEST_LIFETIME_US;
     }
   }
 
@@ -173,14 +170,13 @@ final class ReplayQueue {
         part, gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US), history);
   }
 
-  /** Queues the segments of a popular clip that nobody in range has asked for yet. */
-  void pushClip(long nowUs, ClipEntry clip, int rendition) {
-    for (int index = 0; index < clip.getSegmentCount(); index++) {
-      SegmentId segment = clip.getSegment(index).withRendition(rendition);
-      if (!histories.containsKey(segment)) {
-        addRequest(
-            nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(Part.ofSegment(segment), 0));
-      }
+  /**
+   * Drops the requests for an upload from {@code pushed} on, because its push brings them. Requests
+   * for a camera's segments stay, because they may be for recovery.
+   */
+  void yieldToPush(SegmentId pushed) {
+    if (catalogue.getDirectory().getRank(pushed.streamId()) < 0) {
+      requests.keySet().removeIf(id -> id.streamId() == pushed.streamId() && !id.precedes(pushed));
     }
   }
 

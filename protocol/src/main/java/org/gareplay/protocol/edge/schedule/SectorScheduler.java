@@ -29,6 +29,8 @@ import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.coordinator.RenditionRates;
 import org.gareplay.protocol.edge.coordinator.VenueSchedule;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
+import org.gareplay.protocol.edge.push.ClipPusher;
+import org.gareplay.protocol.edge.push.PushTarget;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;
@@ -40,7 +42,7 @@ import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** Schedules all clusters of one edge by the schedule on which the edges agree. */
-public final class SectorScheduler implements RenditionSelector {
+public final class SectorScheduler implements RenditionSelector, PushTarget {
   /** The share of the sector's bandwidth for stripes; direct downloads get most of the rest. */
   private static final double STRIPE_BANDWIDTH_SHARE = 0.65;
 
@@ -55,6 +57,7 @@ public final class SectorScheduler implements RenditionSelector {
   private final FeedSelector feed = new FeedSelector(this);
   private final Coordinator coordinator;
   private final Counters counters;
+  private final ClipPusher pusher;
   private final Map<Integer, ClusterScheduler> clustersByBlock = new TreeMap<>();
   private final Map<Integer, ClusterPart> partsByBlock = new HashMap<>();
   private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
@@ -77,7 +80,9 @@ public final class SectorScheduler implements RenditionSelector {
       EdgeHost host,
       ContentCatalogue catalogue,
       Supplier<EdgeConfig.Capacity> capacity,
-      Counters counters) {
+      Counters counters,
+      ClipPusher pusher) {
+    this.pusher = pusher;
     this.catalogue = catalogue;
     this.capacity = capacity;
     this.counters = counters;
@@ -85,7 +90,7 @@ public final class SectorScheduler implements RenditionSelector {
         block ->
             config.venue().blocks().get(block).sector()
                 == config.edgeId() / config.venue().edgesPerSector();
-    coordinator = new Coordinator(config.edgeId(), host, config.venue(), rates);
+    coordinator = new Coordinator(config.edgeId(), host, config.venue(), rates, pusher::getDemands);
   }
 
   public void addCluster(long nowUs, int block, ClusterScheduler cluster) {
@@ -216,6 +221,9 @@ public final class SectorScheduler implements RenditionSelector {
 
   /** Stripes what is due, and fills the turns that would stay empty. */
   public void stripeVideo(long nowUs) {
+    if (applied != null) {
+      pusher.onTimer(nowUs, applied, this);
+    }
     liveWindow.removeIf(generation -> nowUs - generation.receivedAtUs() > LIVE_WINDOW_US);
     clustersByBlock.values().forEach(cluster -> cluster.stripeVideo(nowUs, liveWindow));
     int previousMask = watchedMask;
@@ -239,6 +247,22 @@ public final class SectorScheduler implements RenditionSelector {
           ClusterScheduler cluster = clustersByBlock.get(block);
           return cluster == null ? 0 : cluster.getWatchedMask();
         });
+  }
+
+  @Override
+  public boolean servesZone(ZoneSchedule zone) {
+    return zone.blocks().stream().anyMatch(block -> clustersByBlock.containsKey(block.id()));
+  }
+
+  @Override
+  public void pushGeneration(
+      long nowUs, ZoneSchedule zone, ContentCatalogue.Entry entry, boolean last) {
+    for (ZoneSchedule.Block block : zone.blocks()) {
+      ClusterScheduler cluster = clustersByBlock.get(block.id());
+      if (cluster != null) {
+        cluster.pushGeneration(nowUs, entry, last);
+      }
+    }
   }
 
   private void applySchedule(long nowUs) {

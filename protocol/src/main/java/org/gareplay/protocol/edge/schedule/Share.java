@@ -29,7 +29,7 @@ record Share(
   }
 
   boolean isLiveKeyLayer() {
-    return purpose == Purpose.LIVE && entry.info.keyLayer();
+    return purpose == Purpose.LIVE && entry.info.keyLayer() && !entry.isPushed();
   }
 
   int getSuppliedBytes() {

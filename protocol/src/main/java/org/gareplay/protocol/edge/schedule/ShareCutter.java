@@ -5,10 +5,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.coordinator.Allocation;
@@ -74,6 +76,9 @@ final class ShareCutter {
   /** The frames that end a rendition make up for this many bursts of loss. */
   private static final double CLOSING_BURST_COUNT = 2;
 
+  /** A viewer waits for each pushed segment, and loss does not average out over a few symbols. */
+  private static final double PUSH_MARGIN_COUNT = Integer.getInteger("margin", 2);
+
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
   /** The newest generations of a stream, and the optional frames that may still follow them. */
@@ -92,7 +97,7 @@ final class ShareCutter {
   }
 
   private final SplittableRandom random;
-  private final Map<Integer, Chain> chainsByStreamId = new TreeMap<>();
+  private final Map<Long, Chain> chainsByFlowId = new TreeMap<>();
   private double rounding;
 
   ShareCutter(SplittableRandom random) {
@@ -135,7 +140,10 @@ final class ShareCutter {
                     Math.min(
                         1, 1 + UNTRIMMED_BACKLOG_SHARE - backlogUs / (1000.0 * playoutDelayMs))));
     List<Supplier<byte[]>> symbols = listSourceSymbols(entry, part);
-    double marginCount = shedding && entry.info.keyLayer() ? getMarginCount(symbolCount) : 0;
+    double marginCount =
+        shedding && entry.info.keyLayer()
+            ? getMarginCount(symbolCount)
+            : entry.isPushed() && !entry.info.keyLayer() ? PUSH_MARGIN_COUNT : 0;
     int frameCount =
         symbols.size()
             + roundCount(
@@ -194,17 +202,20 @@ final class ShareCutter {
    * Returns the frames that end the previous rendition's window if {@code next} begins another
    * rendition, or null. No window spans both, so its last generations would get no later repair.
    */
-  @Nullable Share cutClosingShare(long nowUs, SegmentId next, ClusterPart part) {
-    Chain chain = chainsByStreamId.get(next.streamId());
-    if (chain == null) {
-      return null;
-    }
-    List<ContentCatalogue.Entry> window = new ArrayList<>(chain.entries);
+  @Nullable Share cutClosingShare(long nowUs, long flowId, SegmentId next, ClusterPart part) {
+    Chain chain = chainsByFlowId.get(flowId);
+    SegmentId last =
+        chain == null ? next : chain.entries.get(chain.entries.size() - 1).info.segment();
+    return last.rendition() == next.rendition() || last.number() != next.number() - 1
+        ? null
+        : cutFinalShare(nowUs, flowId, part);
+  }
+
+  /** Returns the frames that end the current window of a flow. */
+  Share cutFinalShare(long nowUs, long flowId, ClusterPart part) {
+    List<ContentCatalogue.Entry> window =
+        new ArrayList<>(Objects.requireNonNull(chainsByFlowId.get(flowId)).entries);
     ContentCatalogue.Entry last = window.get(window.size() - 1);
-    if (last.info.segment().rendition() == next.rendition()
-        || last.info.segment().number() != next.number() - 1) {
-      return null;
-    }
     Load load = part.zone().load();
     int frameCount =
         roundCount(
@@ -225,7 +236,15 @@ final class ShareCutter {
 
   private Chain extendChain(ContentCatalogue.Entry entry, int playoutDelayMs) {
     SegmentId segment = entry.info.segment();
-    Chain chain = chainsByStreamId.computeIfAbsent(segment.streamId(), unused -> new Chain());
+    if (!chainsByFlowId.containsKey(entry.getFlowId())) {
+      chainsByFlowId
+          .values()
+          .removeIf(
+              ended ->
+                  entry.getReleasedAtMs() - ended.entries.get(0).getReleasedAtMs()
+                      > 2L * (playoutDelayMs + StreamFormat.MAX_SEGMENT_MS));
+    }
+    Chain chain = chainsByFlowId.computeIfAbsent(entry.getFlowId(), unused -> new Chain());
     List<ContentCatalogue.Entry> entries = chain.entries;
     GenerationInfo previous = entries.isEmpty() ? entry.info : entries.get(entries.size() - 1).info;
     boolean consecutive =
@@ -236,7 +255,7 @@ final class ShareCutter {
         earlier ->
             !consecutive
                 || (!earlier.info.segment().equals(segment)
-                    && entry.record.getSignedAtMs() - earlier.record.getSignedAtMs()
+                    && entry.getReleasedAtMs() - earlier.getReleasedAtMs()
                         > playoutDelayMs * WINDOW_SHARE));
     entries.add(entry);
     while (!WindowSymbol.fitsWindow(listInfos(entries))) {
@@ -247,7 +266,7 @@ final class ShareCutter {
 
   /** Returns whether a stream has earned {@code frameCount} optional frames. */
   boolean hasOptionalFrames(int frameCount) {
-    for (Chain chain : chainsByStreamId.values()) {
+    for (Chain chain : chainsByFlowId.values()) {
       if (chain.optionalCount >= frameCount) {
         return true;
       }
@@ -266,7 +285,7 @@ final class ShareCutter {
    */
   @Nullable Share cutUnpacedShare(long nowUs, ClusterPart part) {
     int aggregation = part.radio().getAggregation();
-    for (Chain chain : chainsByStreamId.values()) {
+    for (Chain chain : chainsByFlowId.values()) {
       int frameCount = aggregation * (int) (chain.optionalCount / aggregation);
       if (!chain.paced && frameCount > 0) {
         ContentCatalogue.Entry newest = chain.entries.get(chain.entries.size() - 1);
@@ -293,7 +312,7 @@ final class ShareCutter {
    */
   @Nullable Share cutOptionalShare(long nowUs, int frameCount, boolean supplied) {
     Chain chain =
-        chainsByStreamId.values().stream()
+        chainsByFlowId.values().stream()
             .max(Comparator.comparingDouble(other -> other.optionalCount))
             .orElse(null);
     if (chain == null || chain.optionalCount < frameCount) {

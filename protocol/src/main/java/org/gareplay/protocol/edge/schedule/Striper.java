@@ -151,7 +151,7 @@ final class Striper {
       }
     }
     return pending.stream()
-        .filter(share -> share.purpose() == Share.Purpose.LIVE)
+        .filter(share -> share.purpose() == Share.Purpose.LIVE && !share.entry().isPushed())
         .findFirst()
         .orElse(pending.get(0));
   }
@@ -296,6 +296,7 @@ final class Striper {
               share.entry().info.id(),
               nowUs,
               share.purpose() != Share.Purpose.REPLAY,
+              share.entry().isPushed(),
               share.purpose() == Share.Purpose.OPTIONAL,
               quota,
               encodeSymbols(share)));

@@ -120,6 +120,7 @@ public final class Downlink {
               stripe.generationId(),
               stripe.edgeTimeUs(),
               stripe.live(),
+              stripe.pushed(),
               stripe.optional(),
               partQuota,
               symbols.subList(start, end));

@@ -41,12 +41,12 @@ public final class DirectRequests {
   }
 
   /** Keeps requests pending for as much of the first missing generations as fills the downlink. */
-  void needSavedSegments(Iterator<SegmentState> segments) {
+  void needSavedSegments(Iterator<SegmentState> segments, boolean forClip) {
     int remainingBytes = getWindowBytes();
     while (remainingBytes > 0 && segments.hasNext()) {
       for (GenerationState generation : segments.next().generations) {
         if (remainingBytes > 0 && !generation.complete) {
-          needGeneration(generation);
+          needGeneration(generation, forClip);
           remainingBytes -= getMissingBytes(generation);
         }
       }
@@ -65,6 +65,10 @@ public final class DirectRequests {
 
   /** Asks for one generation now, unless the previous request for it may still be answered. */
   public void needGeneration(GenerationState generation) {
+    needGeneration(generation, false);
+  }
+
+  private void needGeneration(GenerationState generation, boolean forClip) {
     int symbolCount = generation.getDeficit();
     if (symbolCount > 0
         && pollRequest(
@@ -72,7 +76,9 @@ public final class DirectRequests {
       edge.sendMessage(
           new UplinkMessage.SymbolRequest(
               generation.segment.id,
-              Collections.singletonList(new Deficit(generation.info.id(), symbolCount))));
+              Collections.singletonList(new Deficit(generation.info.id(), symbolCount)),
+              false,
+              forClip));
     }
   }
 

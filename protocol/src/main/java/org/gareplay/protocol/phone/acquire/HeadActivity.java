@@ -90,6 +90,9 @@ public final class HeadActivity {
       heardAtUs = timer.getNowUs();
       Urgency urgency = generation.getUrgency(timer.getNowUs());
       Arrays.fill(sentAtUs, 0, getIndex(urgency) + 1, timer.getNowUs());
+      if (generation.segment.isPushed()) {
+        sentAtUs[getIndex(Urgency.REPLAY)] = timer.getNowUs();
+      }
     }
   }
 

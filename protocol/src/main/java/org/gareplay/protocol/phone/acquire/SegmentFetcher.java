@@ -76,6 +76,7 @@ public final class SegmentFetcher {
   private long startedAtUs;
   private long overheardAtUs = Times.NEVER_US;
   private boolean late;
+  private boolean recovering;
 
   /**
    * Creates a fetcher that also passes its requests to {@code localHead}, which cannot hear them.
@@ -217,6 +218,7 @@ public final class SegmentFetcher {
     updateSchedule();
     startedAtUs = segments.isEmpty() ? timer.getNowUs() : startedAtUs;
     segments = neededSegments;
+    recovering = backlogMs > 0;
     List<SegmentState> known = activateSegments(segments);
     askHeads(known, fromTower);
     long elapsedUs = timer.getNowUs() - startedAtUs;
@@ -236,13 +238,14 @@ public final class SegmentFetcher {
       // Within the window, the tower would only duplicate what heads have already queued.
       if (slow) {
         towerSegments.addAll(tail);
-        direct.needSavedSegments(activateSegments(towerSegments).iterator());
+        direct.needSavedSegments(activateSegments(towerSegments).iterator(), false);
       }
     } else if (slow || (forClip && elapsedUs > ladder.getMaxWaitUs() / 2)) {
       // Heads get one step to begin a clip; then the edge fills what they pass over or keep
       // waiting.
       direct.needSavedSegments(
-          (forClip && fromTower ? known : listUnservedSegments(known, forClip)).iterator());
+          (forClip && fromTower ? known : listUnservedSegments(known, forClip)).iterator(),
+          !recovering);
     }
   }
 
@@ -319,9 +322,12 @@ public final class SegmentFetcher {
     return unserved;
   }
 
-  /** Returns whether this phone waits for any saved segment. */
-  public boolean isFetching() {
-    return !segments.isEmpty();
+  /**
+   * Returns whether live video should yield to this phone's recovery, or to a clip that is late.
+   * The allocator already provides for pushed clips.
+   */
+  public boolean needsAirtime() {
+    return !segments.isEmpty() && (recovering || late);
   }
 
   /** Heads get time for a lost request and its renewal, and then as long as the video lasts. */

@@ -127,6 +127,9 @@ public final class SymbolReceiver {
     }
     measureDelay(generation, data.probe() != null);
     generation.heardAtUs = timer.getNowUs();
+    if (data.probe() != null) {
+      generation.segment.onQuotaFrame(timer.getNowUs());
+    }
     generation.segment.local |= data.probe() != null && frame.block() == locality.getBlock();
     generation.countFrame(frame.fromHead(), data.probe() != null);
     addSymbol(generation, data, frame.senderId(), timer.getNowUs());
@@ -172,6 +175,7 @@ public final class SymbolReceiver {
       } else {
         if (symbol.data.probe() != null) {
           generation.countFrame(true, true);
+          generation.segment.onQuotaFrame(symbol.receivedAtUs);
         }
         addSymbol(generation, symbol.data, symbol.senderId, symbol.receivedAtUs);
       }

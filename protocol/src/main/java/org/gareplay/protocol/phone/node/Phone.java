@@ -12,6 +12,7 @@ import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.phone.access.ContentKeys;
+import org.gareplay.protocol.phone.acquire.ClipPushes;
 import org.gareplay.protocol.phone.acquire.DeliveryMeter;
 import org.gareplay.protocol.phone.acquire.DirectRequests;
 import org.gareplay.protocol.phone.acquire.FeedbackSender;
@@ -89,6 +90,7 @@ public final class Phone implements PhoneNode {
   private final MemberRelay relay;
   private final LivePlayout live;
   private final SegmentFetcher fetcher;
+  private final ClipPushes pushes;
   private final ReplayPlayout replays;
   private final FeedbackSender feedback;
   private final StatusReporter reporter;
@@ -197,7 +199,8 @@ public final class Phone implements PhoneNode {
             direct,
             heads,
             headRepair::onReplayRequest);
-    replays = new ReplayPlayout(listener, timer, cache, records, fetcher);
+    pushes = new ClipPushes(timer, clock, edge);
+    replays = new ReplayPlayout(listener, timer, cache, records, fetcher, pushes);
     feedback =
         new FeedbackSender(
             timer,
@@ -422,6 +425,9 @@ public final class Phone implements PhoneNode {
     } else if (message instanceof DownlinkMessage.Stripe stripe) {
       GenerationState generation = cache.findGeneration(stripe.generationId());
       if (generation != null) {
+        if (stripe.pushed()) {
+          generation.segment.extendPush(timer.getNowUs());
+        }
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
         head.onStripe(stripe);
         headRelay.onStripe(generation, stripe, head.isStandby());
@@ -433,6 +439,9 @@ public final class Phone implements PhoneNode {
       }
     } else if (message instanceof DownlinkMessage.CutReply reply) {
       cuts.onReply(reply);
+    } else if (message instanceof DownlinkMessage.PushNotice notice) {
+      pushes.onNotice(notice);
+      replays.onProgress();
     } else if (message instanceof DownlinkMessage.Checksums checksums) {
       receiver.onChecksums(checksums);
     } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
@@ -495,7 +504,7 @@ public final class Phone implements PhoneNode {
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
     assessGenerations();
-    deliveryMeter.onTimer(live.getMissedCount(), fetcher.isFetching());
+    deliveryMeter.onTimer(live.getMissedCount(), fetcher.needsAirtime());
     cache.expireGenerations();
     duty.saveIfDue(nowUs, records.getDirectory().matchId());
   }
@@ -510,6 +519,7 @@ public final class Phone implements PhoneNode {
               > waitUs) {
         generation.assessed = true;
         if (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
+            && !generation.segment.isPushed()
             && generation.segment.id.streamId() == live.getStreamId()) {
           heads.recordCoverage(generation);
         }

@@ -3,12 +3,14 @@ package org.gareplay.protocol.phone.playout;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.phone.acquire.ClipPushes;
 import org.gareplay.protocol.phone.acquire.SegmentFetcher;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.PushBatch;
 
 /** Selects the rendition of each group of pictures of a clip. */
 final class ClipRenditions {
@@ -29,8 +31,10 @@ final class ClipRenditions {
 
   private final SegmentCache cache;
   private final SegmentFetcher fetcher;
+  private final ClipPushes pushes;
 
-  ClipRenditions(SegmentCache cache, SegmentFetcher fetcher) {
+  ClipRenditions(SegmentCache cache, SegmentFetcher fetcher, ClipPushes pushes) {
+    this.pushes = pushes;
     this.cache = cache;
     this.fetcher = fetcher;
   }
@@ -86,6 +90,10 @@ final class ClipRenditions {
     SegmentId id = clip.getSegment(index);
     SegmentState first = cache.findSegment(id.withRendition(held));
     List<Integer> kbps = clip.format().renditionKbps();
+    PushBatch batch = pushes.findBatch(clip, index);
+    if (batch != null && heldShares[held] < MIN_HELD_SHARE) {
+      return batch.rendition();
+    }
     if (heldShares[held] >= MIN_HELD_SHARE
         || (first != null
             && first.isMostlyHeld()

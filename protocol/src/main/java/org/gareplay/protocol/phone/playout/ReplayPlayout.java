@@ -10,6 +10,7 @@ import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneListener.RequestFailure;
+import org.gareplay.protocol.phone.acquire.ClipPushes;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SegmentFetcher;
 import org.gareplay.protocol.phone.clock.LocalTimer;
@@ -42,6 +43,7 @@ public final class ReplayPlayout {
   private final SegmentCache cache;
   private final RecordStore records;
   private final SegmentFetcher fetcher;
+  private final ClipPushes pushes;
   private final Map<String, ClipRequest> clipRequests = new LinkedHashMap<>();
   private final List<SegmentRequest> segmentRequests = new ArrayList<>();
 
@@ -69,7 +71,9 @@ public final class ReplayPlayout {
       LocalTimer timer,
       SegmentCache cache,
       RecordStore records,
-      SegmentFetcher fetcher) {
+      SegmentFetcher fetcher,
+      ClipPushes pushes) {
+    this.pushes = pushes;
     this.listener = listener;
     this.timer = timer;
     this.cache = cache;
@@ -84,7 +88,7 @@ public final class ReplayPlayout {
   public void requestClip(String name) {
     bindRequests();
     cancelClip(name);
-    clipRequests.put(name, new ClipRequest(cache, fetcher));
+    clipRequests.put(name, new ClipRequest(cache, fetcher, pushes));
   }
 
   public void cancelClip(String name) {
@@ -166,6 +170,7 @@ public final class ReplayPlayout {
               startFetchList((int) (clipWindowMs / Math.max(1, listedCount)));
               return serveClip(entry.getKey(), entry.getValue());
             });
+    pushes.endUndeclaredInterests();
     boolean forClip = !fetchedSegments.isEmpty();
     startFetchList(RECOVERY_WINDOW_MS);
     List<SegmentId> tail = new ArrayList<>();
@@ -227,8 +232,14 @@ public final class ReplayPlayout {
         || (!request.hasStarted() && records.getClipEntries().requestEntriesAfter(clip))) {
       return false;
     }
-    List<SegmentId> remaining = request.deliverSegments(timer.getNowUs(), clip, listener);
-    remaining.forEach(id -> needSegment(id, clip.format()));
+    List<ClipRequest.Pending> remaining = request.deliverSegments(timer.getNowUs(), clip, listener);
+    for (ClipRequest.Pending pending : remaining) {
+      if (pending.awaited()) {
+        neededSegments.add(pending.id());
+      } else {
+        needSegment(pending.id(), clip.format());
+      }
+    }
     return remaining.isEmpty();
   }
 

@@ -11,10 +11,19 @@ final class SendEntry {
     KEY,
     DEPENDENT,
 
+    /** The needed frames of a pushed clip, whose lead absorbs a queue. */
+    PUSHED,
+
     /** Repair and replays. */
     REQUESTED,
     OPTIONAL
   }
+
+  /**
+   * A push yields this long, about the queue of a key frame. It would otherwise take all the delay
+   * of an overloaded channel, and the controller would not see the overload.
+   */
+  private static final long MAX_YIELD_US = Long.getLong("yield", 300_000);
 
   final GenerationState generation;
   final Priority priority;
@@ -35,6 +44,13 @@ final class SendEntry {
     this.priority = priority;
   }
 
+  /** Returns whether this yields to live video and repair that are queued at {@code timeUs}. */
+  boolean isYieldingAt(long timeUs) {
+    return priority == Priority.PUSHED
+        ? timeUs - queuedAtUs < MAX_YIELD_US
+        : priority == Priority.REQUESTED;
+  }
+
   boolean isLiveQuota() {
     return priority != Priority.REQUESTED;
   }
@@ -46,6 +62,12 @@ final class SendEntry {
    * requests.
    */
   boolean precedes(SendEntry older) {
+    if (priority == Priority.DEPENDENT && older.priority == Priority.PUSHED) {
+      return older.isYieldingAt(queuedAtUs);
+    }
+    if (priority == Priority.PUSHED && older.priority == Priority.DEPENDENT) {
+      return !isYieldingAt(older.queuedAtUs);
+    }
     if (priority != older.priority) {
       return priority.compareTo(older.priority) < 0;
     }

@@ -101,7 +101,9 @@ final class SendQueue {
 
   void addStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
     SendEntry.Priority live =
-        generation.info.keyLayer() ? SendEntry.Priority.KEY : SendEntry.Priority.DEPENDENT;
+        stripe.pushed()
+            ? SendEntry.Priority.PUSHED
+            : generation.info.keyLayer() ? SendEntry.Priority.KEY : SendEntry.Priority.DEPENDENT;
     SendEntry entry =
         getOrAddEntry(
             generation,
@@ -202,7 +204,7 @@ final class SendQueue {
   long getBacklogUs() {
     long backlogUs = 0;
     for (SendEntry entry : entries) {
-      if (entry.priority.compareTo(SendEntry.Priority.REQUESTED) < 0 && entry.quota > 0) {
+      if (entry.priority.compareTo(SendEntry.Priority.PUSHED) < 0 && entry.quota > 0) {
         backlogUs = Math.max(backlogUs, timer.getNowUs() - entry.queuedAtUs);
       }
     }
@@ -266,7 +268,7 @@ final class SendQueue {
     return best == null
             || (bestRepair != null
                 && (best.priority == SendEntry.Priority.OPTIONAL
-                    || (!best.isLiveQuota() && frameSequence % 2 == 0)))
+                    || (best.isYieldingAt(timer.getNowUs()) && frameSequence % 2 == 0)))
         ? bestRepair
         : best;
   }
@@ -276,7 +278,7 @@ final class SendQueue {
    * loss.
    */
   private boolean canSpread(SendEntry entry) {
-    return entry.priority.compareTo(SendEntry.Priority.REQUESTED) < 0
+    return entry.priority.compareTo(SendEntry.Priority.PUSHED) < 0
         && timer.getNowUs() - entry.queuedAtUs < MAX_SPREAD_US;
   }
 
@@ -341,7 +343,9 @@ final class SendQueue {
       byte[] symbol =
           entry.towerSymbols.isEmpty()
               ? recoder.recodeSymbol(
-                  entry.generation, entry.isLiveQuota() && entry.priority != SendEntry.Priority.KEY)
+                  entry.generation,
+                  entry.priority == SendEntry.Priority.OPTIONAL
+                      || (entry.isLiveQuota() && !entry.generation.info.keyLayer()))
               : entry.towerSymbols.removeFirst();
       if (symbol == null) {
         entries.remove(entry);

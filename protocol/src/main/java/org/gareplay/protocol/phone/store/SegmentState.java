@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What one phone knows of one segment. */
 public final class SegmentState {
+  /** Heads drop their quotas at the deadline, and their clocks differ by less than this. */
+  private static final long MAX_QUOTA_LATENESS_US = 300_000;
+
+  /** The windows that span a pushed segment end within this time of its last frame. */
+  private static final long PUSH_LIFETIME_US = 1000L * StreamFormat.MAX_SEGMENT_MS;
+
   public final SegmentId id;
 
   /** The announced generations; once the manifest is known, exactly its generations in order. */
@@ -24,7 +30,10 @@ public final class SegmentState {
   /** Whether heads of this phone's block relay it live. */
   public boolean local;
 
-  /** The local time of the playout deadline. */
+  /** Whether heads have relayed it like live video, as part of a pushed clip. */
+  private boolean pushed;
+
+  /** The local time of the playout deadline, or of the end of its push. */
   long liveUntilUs = Times.FOREVER_US;
 
   // The entry in a SegmentQuota.
@@ -40,6 +49,28 @@ public final class SegmentState {
   /** Returns the local time of the deadline, which is unlimited until the manifest arrives. */
   public long getLiveUntilUs() {
     return liveUntilUs;
+  }
+
+  /** Notes a frame of a head's live quota. Only a push sends one after the deadline. */
+  public void onQuotaFrame(long nowUs) {
+    if (pushed || nowUs > liveUntilUs + MAX_QUOTA_LATENESS_US) {
+      extendPush(nowUs);
+    }
+  }
+
+  /** Makes the segment live again, so that it is relayed, decoded and repaired as such. */
+  public void extendPush(long nowUs) {
+    pushed = true;
+    liveUntilUs = Math.max(liveUntilUs, nowUs + PUSH_LIFETIME_US);
+  }
+
+  /** Returns when its push last reached this phone, or {@link Times#NEVER_US}. */
+  public long getPushHeardAtUs() {
+    return pushed ? liveUntilUs - PUSH_LIFETIME_US : Times.NEVER_US;
+  }
+
+  public boolean isPushed() {
+    return pushed;
   }
 
   public @Nullable Manifest getManifest() {

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -50,7 +51,7 @@ class CoordinatorTest {
     }
 
     void restart() {
-      coordinator = new Coordinator(id, this, VENUE, new RenditionRates());
+      coordinator = new Coordinator(id, this, VENUE, new RenditionRates(), Map::of);
     }
 
     /** Returns the schedule at the precision with which it travels. */
@@ -66,7 +67,7 @@ class CoordinatorTest {
       return List.of(
           new BlockReport(
               id, 0, 10, headCount, 0, List.of(), null, 100, 1000, 5, false, false, List.of(),
-              List.of(), List.of()));
+              List.of()));
     }
 
     @Override

@@ -102,12 +102,12 @@ class StreamAllocatorTest {
   void shouldYieldToPopularClipAtOnceAndReturnAfterIt() {
     SyntheticVenue venue = createVenue();
     List<Integer> expected = listRenditions(venue, 1);
-    venue.clips = block -> List.of(new Demand(7, LADDER.renditionKbps(), 40, 0));
+    venue.clips = List.of(new Demand(7, LADDER.renditionKbps(), 40, 0));
     venue.runFor(SECOND_US / 5);
     assertThat(venue.getSchedule().getZone(1).load().findClipGrant(7))
         .isEqualTo(new Grant(7, 1, 2400));
 
-    venue.clips = block -> List.of();
+    venue.clips = List.of();
     venue.runFor(SECOND_US / 5);
 
     assertThat(listRenditions(venue, 1)).isEqualTo(expected);

@@ -55,7 +55,7 @@ public final class SyntheticVenue implements EdgeHost {
 
   IntFunction<List<Integer>> viewerCounts = block -> List.of(PHONES_PER_BLOCK);
 
-  IntFunction<List<Demand>> clips = block -> List.of();
+  List<Demand> clips = List.of();
 
   IntPredicate remoteGroups = block -> false;
 
@@ -69,7 +69,7 @@ public final class SyntheticVenue implements EdgeHost {
 
   public SyntheticVenue(List<VenueMap.Block> blocks) {
     venue = new VenueMap(blocks, 2);
-    coordinator = new Coordinator(0, this, venue, rates);
+    coordinator = new Coordinator(0, this, venue, rates, () -> Map.of(1, clips));
   }
 
   /** Returns the sample of an unprobed phone that receives {@code share} of the frames. */
@@ -122,7 +122,9 @@ public final class SyntheticVenue implements EdgeHost {
 
   /** Replaces the coordinator by another edge that has received only the latest schedule. */
   public void replaceCoordinator() {
-    coordinator = new Coordinator(getSchedule().coordinatorId() + 1, this, venue, rates);
+    coordinator =
+        new Coordinator(
+            getSchedule().coordinatorId() + 1, this, venue, rates, () -> Map.of(1, clips));
     coordinator.onEdgeMessage(nowUs, latestMessage);
   }
 
@@ -171,7 +173,6 @@ public final class SyntheticVenue implements EdgeHost {
                     remoteGroups.test(block),
                     false,
                     List.of(),
-                    clips.apply(block),
                     samples.apply(block)))
         .toList();
   }

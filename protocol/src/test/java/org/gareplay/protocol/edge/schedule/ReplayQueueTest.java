@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
-import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -32,14 +31,9 @@ class ReplayQueueTest {
   private final TestSegment cut = storeSegment(LIVE_ID);
 
   @ParameterizedTest
-  @CsvSource({"-1, false, 3", "-1, true, 3", "2, false, 0"})
-  void shouldServeGapFirstAndNewClipOncePlayingClipIsAhead(
-      long generationMask, boolean pushed, int expectedIndex) {
-    if (pushed) {
-      pushUpload();
-    } else {
-      upload.forEach(segment -> requestSegment(0, segment, ALL_GENERATIONS));
-    }
+  @CsvSource({"-1, 3", "2, 0"})
+  void shouldServeGapFirstAndNewClipOncePlayingClipIsAhead(long generationMask, int expectedIndex) {
+    upload.forEach(segment -> requestSegment(0, segment, ALL_GENERATIONS));
     requestSegment(SECOND_US, cut, generationMask);
 
     List<TestSegment> expected = new ArrayList<>(upload);
@@ -48,13 +42,24 @@ class ReplayQueueTest {
   }
 
   @Test
-  void shouldSkipPushedAndRequestedSegmentThatNobodyRequestsAgain() {
-    pushUpload();
+  void shouldSkipSegmentThatNobodyRequestsAgain() {
     requestSegment(0, upload.get(0), ALL_GENERATIONS);
     requestSegment(0, upload.get(1), ALL_GENERATIONS);
     requestSegment(SECOND_US, upload.get(1), ALL_GENERATIONS);
 
-    assertSentSegments(2 * SECOND_US, upload.subList(1, 6));
+    assertSentSegments(2 * SECOND_US, upload.subList(1, 2));
+  }
+
+  @Test
+  void shouldLeaveRestOfUploadToItsPushButKeepRequestsForCamera() {
+    upload.forEach(segment -> requestSegment(0, segment, ALL_GENERATIONS));
+    requestSegment(SECOND_US, cut, ALL_GENERATIONS);
+    catalogue.addRecord(network.origin.publishDirectory(false));
+
+    queue.yieldToPush(upload.get(2).getManifest().segment());
+    queue.yieldToPush(cut.getManifest().segment());
+
+    assertSentSegments(3 * SECOND_US / 2, List.of(upload.get(0), upload.get(1), cut));
   }
 
   @Test
@@ -132,10 +137,6 @@ class ReplayQueueTest {
                 catalogue.addGeneration(
                     0, info, segment.record(), segment.contents().get(info.index())));
     return segment;
-  }
-
-  private void pushUpload() {
-    queue.pushClip(0, (ClipEntry) network.origin.publishClip("goal", upload).getBody(), 0);
   }
 
   private void requestSegment(long nowUs, TestSegment segment, long generationMask) {

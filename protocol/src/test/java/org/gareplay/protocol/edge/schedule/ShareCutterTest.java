@@ -106,8 +106,8 @@ class ShareCutterTest {
     SegmentId id = segment.getGeneration(0).segment();
     SegmentId next = id.withNumber(id.number() + 1);
 
-    assertThat(cutter.cutClosingShare(0, next, part)).isNull();
-    assertThat(cutter.cutClosingShare(0, next.withRendition(1), part).symbols())
+    assertThat(cutter.cutClosingShare(0, LIVE_ID, next, part)).isNull();
+    assertThat(cutter.cutClosingShare(0, LIVE_ID, next.withRendition(1), part).symbols())
         .map(symbol -> getSpan(symbol.get()))
         .hasSizeGreaterThan(10)
         .containsOnly(2);

@@ -14,6 +14,8 @@ import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A lone head holds every generation whole, and gets quotas for them from the test. */
 class SendOrderTest {
@@ -118,6 +120,26 @@ class SendOrderTest {
     assertThat(sent.lastIndexOf(live.getGeneration(1).id()))
         .isPositive()
         .isLessThan(sent.indexOf(saved.getGeneration(1).id()));
+  }
+
+  /** The push is long enough to be still queued after {@code waitMs}. */
+  @ParameterizedTest
+  @CsvSource({"100, true", "400, false"})
+  void shouldLetPushYieldToLiveVideoOnlyBriefly(int waitMs, boolean expectedYield) {
+    TestSegment pushed = network.origin.uploadSegments(1).get(0);
+    long pushedId = pushed.getGeneration(1).id();
+    head.receiveSegment(pushed, 0);
+    head.receiveTowerMessage(
+        0,
+        new DownlinkMessage.Stripe(pushedId, network.getNowUs(), true, true, false, 1500, List.of())
+            .toBytes());
+    network.runFor(1000L * waitMs);
+    head.clearTraffic();
+    long liveId = addQuota(network.origin.captureSegment(), 1, 10);
+    List<Long> sent = sendFrames();
+
+    assertThat(sent).contains(pushedId);
+    assertThat(sent.subList(0, 30).contains(liveId)).isEqualTo(expectedYield);
   }
 
   private long addQuota(TestSegment segment, int generationIndex, int quota) {
