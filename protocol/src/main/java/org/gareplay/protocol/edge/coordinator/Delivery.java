@@ -1,7 +1,6 @@
 package org.gareplay.protocol.edge.coordinator;
 
 import java.util.Collection;
-import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -38,18 +37,6 @@ public record Delivery(
   /** The tower supplies enough for the heads of all but this share of the blocks to decode. */
   private static final double WEAK_BLOCK_QUANTILE = 0.15;
 
-  /**
-   * Without spatial reuse, requests and their repair take the rest of the airtime. With it, a full
-   * channel has no feedback, and the tower completes the weakest phones.
-   */
-  private static final double SHARED_MEDIUM_BUDGET = 0.9;
-
-  /**
-   * Whatever its size, a segment costs about six symbols more: the copies of its records, and the
-   * padding and margins of two generations. The loads at which stands fail give the same figure.
-   */
-  static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
-
   /** Assumes a loss of 30 %. Under spatial reuse, about 40 % of the slots are in range. */
   static Delivery assumeDelivery(boolean spatialReuse) {
     double share = spatialReuse ? 0.27 : 0.65;
@@ -85,21 +72,6 @@ public record Delivery(
         reports.stream().mapToInt(BlockReport::usablePercent).average().orElse(100) / 100,
         reception.getConfidence() * reception.getHeadShare(),
         true);
-  }
-
-  /**
-   * Returns the video bitrate that reaches nearly every phone if needed frames take the zone's full
-   * budget. The mean delivery sets it, and the last second's can only lower it.
-   *
-   * @param segmentRate the segments per second of all relayed streams
-   */
-  double getGoodputKbps(double airtimeKbps, boolean spatialReuse, double segmentRate) {
-    double budgetKbps = (spatialReuse ? 1 : SHARED_MEDIUM_BUDGET) * weakShare * airtimeKbps;
-    return Math.max(
-        1,
-        Math.min(
-            reliableShare * recentShare * airtimeKbps,
-            reliableShare * budgetKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
   }
 
   /**

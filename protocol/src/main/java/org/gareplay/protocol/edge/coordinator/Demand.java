@@ -24,7 +24,7 @@ public record Demand(int id, List<Integer> renditionKbps, int audience, int floo
 
   /** Returns {@code format} with the capacity that each rendition takes as a pushed clip. */
   public static StreamFormat addOverhead(StreamFormat format) {
-    int overheadKbps = (int) (1000 * Delivery.SEGMENT_OVERHEAD_KILOBITS / format.segmentMs());
+    int overheadKbps = (int) (1000 * AirtimeBudget.SEGMENT_OVERHEAD_KILOBITS / format.segmentMs());
     List<Integer> kbps = new ArrayList<>(format.renditionKbps());
     kbps.replaceAll(videoKbps -> Math.min(StreamFormat.MAX_KBPS, videoKbps + overheadKbps));
     return new StreamFormat(format.segmentMs(), format.gopMs(), kbps);

@@ -75,7 +75,7 @@ public record RadioController(
   /**
    * One measurement of a zone.
    *
-   * @param goodputKbps see {@link Delivery#getGoodputKbps}; measured or assumed
+   * @param goodputKbps see {@link AirtimeBudget#getGoodputKbps}; measured or assumed
    * @param lossLevel see {@link Reception#getLossLevel}; NaN while phones cannot report it
    * @param loadKbps the bitrate that is being relayed
    * @param provisional whether the zone's first measurement is still due

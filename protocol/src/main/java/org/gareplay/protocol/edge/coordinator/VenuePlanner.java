@@ -177,12 +177,7 @@ final class VenuePlanner {
                 nowUs,
                 elapsedUs,
                 new RadioController.Observation(
-                    delivery.getGoodputKbps(
-                        LoadPlanner.getAirtimeKbps(plan, delivery, radio),
-                        spatialReuse,
-                        demands.streams().stream()
-                            .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
-                            .sum()),
+AirtimeBudget.getGoodputKbps(delivery, LoadPlanner.getAirtimeKbps(plan, delivery, radio), AirtimeBudget.getFullShare(spatialReuse, zone.load().spare().contentionPercent(), demands.playoutDelayMs()), demands.streams()),
                     reporting ? lossLevel : Double.NaN,
                     zone.load().kbps(),
                     measuring && !started && !measurable,

@@ -1,0 +1,51 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.record.Directory;
+
+/** What a zone's airtime carries before any overload. See journal/radio-controller.md. */
+final class AirtimeBudget {
+  /** Where phones may request repair, that takes the rest, and collides with the heads' frames. */
+  private static final double CONTENDED_SHARE = 0.9;
+
+  /** Without requests, only optional frames need the rest. Under spatial reuse, top-ups do that. */
+  private static final double UNCONTENDED_SHARE = 0.96;
+
+  /** Within this playout delay, the queue of a large group of pictures drains at the full share. */
+  private static final double FULL_SHARE_DELAY_MS = 2000;
+
+  /** A shorter delay needs idle airtime instead, in proportion and up to this share. */
+  private static final double MAX_DELAY_RESERVE = 0.24;
+
+  /**
+   * Whatever its size, a segment costs about six symbols more: the copies of its records, and the
+   * padding and margins of two generations. This is fitted to the loads at which stands fail.
+   */
+  static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
+
+  private AirtimeBudget() {}
+
+  /** Returns the share of the airtime that the frames for the weakest phone may take. */
+  static double getFullShare(boolean spatialReuse, int contentionPercent, int playoutDelayMs) {
+    return (spatialReuse ? 1 : contentionPercent == 0 ? UNCONTENDED_SHARE : CONTENDED_SHARE)
+        - MAX_DELAY_RESERVE * Math.max(0, 1 - playoutDelayMs / FULL_SHARE_DELAY_MS);
+  }
+
+  /**
+   * Returns the video bitrate that reaches nearly every phone within {@code fullShare} of the
+   * airtime. The mean delivery sets it, and the last second's can only lower it.
+   */
+  static double getGoodputKbps(
+      Delivery delivery, double airtimeKbps, double fullShare, List<Directory.Entry> streams) {
+    double reliableKbps = delivery.reliableShare() * airtimeKbps;
+    double segmentRate =
+        streams.stream().mapToDouble(stream -> 1000.0 / stream.format().segmentMs()).sum();
+    return Math.max(
+        1,
+        Math.min(
+            delivery.recentShare() * reliableKbps,
+            fullShare * delivery.weakShare() * reliableKbps
+                - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
+  }
+}
