@@ -6,11 +6,11 @@ import org.gareplay.protocol.record.Directory;
 
 /** What a zone's airtime carries before any overload. See journal/radio-controller.md. */
 final class AirtimeBudget {
-  /** Where phones may request repair, that takes the rest, and collides with the heads' frames. */
-  private static final double CONTENDED_SHARE = 0.9;
-
-  /** Without requests, only optional frames need the rest. Under spatial reuse, top-ups do that. */
-  private static final double UNCONTENDED_SHARE = 0.96;
+  /**
+   * Without spatial reuse, repair and the backlog after a fault take the rest. With it, the tower
+   * completes the weakest phones.
+   */
+  private static final double SHARED_MEDIUM_SHARE = 0.9;
 
   /** Within this playout delay, the queue of a large group of pictures drains at the full share. */
   private static final double FULL_SHARE_DELAY_MS = 2000;
@@ -27,8 +27,8 @@ final class AirtimeBudget {
   private AirtimeBudget() {}
 
   /** Returns the share of the airtime that the frames for the weakest phone may take. */
-  static double getFullShare(boolean spatialReuse, int contentionPercent, int playoutDelayMs) {
-    return (spatialReuse ? 1 : contentionPercent == 0 ? UNCONTENDED_SHARE : CONTENDED_SHARE)
+  static double getFullShare(boolean spatialReuse, int playoutDelayMs) {
+    return (spatialReuse ? 1 : SHARED_MEDIUM_SHARE)
         - MAX_DELAY_RESERVE * Math.max(0, 1 - playoutDelayMs / FULL_SHARE_DELAY_MS);
   }
 
