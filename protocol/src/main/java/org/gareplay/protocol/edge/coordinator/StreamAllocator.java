@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.time.Times;
 
 /**
  * Divides a zone's capacity among its watched cameras and pushed clips. Every camera gets its key
@@ -21,8 +22,13 @@ final class StreamAllocator {
   /** A higher load needs this much spare capacity, which exceeds the noise of a mean delivery. */
   private static final double RISE_FACTOR = 1.05;
 
-  /** The allocations, and the mean bitrate that they relay. */
-  record Result(List<Allocation> allocations, List<Grant> clipGrants, double kbps) {}
+  /**
+   * The allocations, and the mean bitrate that they relay.
+   *
+   * @param settledAtUs see {@link Load#settledAtUs}
+   */
+  record Result(
+      List<Allocation> allocations, List<Grant> clipGrants, double kbps, long settledAtUs) {}
 
   private StreamAllocator() {}
 
@@ -34,6 +40,7 @@ final class StreamAllocator {
    *     still picture for everybody
    */
   static Result allocateStreams(
+      long nowUs,
       ZoneDemands demands,
       RenditionRates rates,
       Result previous,
@@ -64,10 +71,42 @@ final class StreamAllocator {
       all.add(clip);
     }
     double limitKbps = Math.min(capacityKbps, Math.max(previous.kbps, capacityKbps / RISE_FACTOR));
-    return createResult(
-        all,
-        cameraCount,
-        UtilityAllocator.allocateRenditions(all, currentKbps, Math.max(lowest.kbps, limitKbps)));
+    int[] renditions =
+        UtilityAllocator.allocateRenditions(all, currentKbps, Math.max(lowest.kbps, limitKbps));
+    long settledAtUs =
+        deferRises(nowUs, previous.settledAtUs, demands, all, currentKbps, renditions);
+    return createResult(all, cameraCount, renditions, settledAtUs);
+  }
+
+  /**
+   * Cameras have their key frames at different times, so an exchange of capacity would overlap.
+   * Undoes the rises in {@code renditions} until the falls have taken effect, and returns that
+   * time.
+   */
+  private static long deferRises(
+      long nowUs,
+      long settledAtUs,
+      ZoneDemands demands,
+      List<Demand> all,
+      int[] currentKbps,
+      int[] renditions) {
+    List<Integer> risingIndexes = new ArrayList<>();
+    long loweredAtUs = Times.NEVER_US;
+    for (int index = 0; index < demands.streams().size(); index++) {
+      int kbps = all.get(index).getKbps(renditions[index]);
+      if (kbps < currentKbps[index]) {
+        long gopUs = 1000L * demands.streams().get(index).format().gopMs();
+        loweredAtUs = Math.max(loweredAtUs, nowUs + gopUs);
+      } else if (kbps > currentKbps[index] && currentKbps[index] > 0) {
+        risingIndexes.add(index);
+      }
+    }
+    long nextUs = risingIndexes.isEmpty() ? settledAtUs : Math.max(settledAtUs, loweredAtUs);
+    if (nowUs < nextUs) {
+      risingIndexes.forEach(
+          index -> renditions[index] = all.get(index).renditionKbps().indexOf(currentKbps[index]));
+    }
+    return nextUs;
   }
 
   private static Demand createDemand(Directory.Entry stream, RenditionRates rates, int audience) {
@@ -80,7 +119,8 @@ final class StreamAllocator {
         Math.max(1, stream.floorKbps()));
   }
 
-  private static Result createResult(List<Demand> demands, int cameraCount, int[] renditions) {
+  private static Result createResult(
+      List<Demand> demands, int cameraCount, int[] renditions, long settledAtUs) {
     List<Allocation> allocations = new ArrayList<>();
     List<Grant> clipGrants = new ArrayList<>();
     double totalKbps = 0;
@@ -94,7 +134,7 @@ final class StreamAllocator {
         clipGrants.add(new Grant(id, renditions[index], kbps));
       }
     }
-    return new Result(allocations, clipGrants, totalKbps);
+    return new Result(allocations, clipGrants, totalKbps, settledAtUs);
   }
 
   /** Returns the lowest rendition of each of {@code streams}, which are in rank order. */
@@ -122,7 +162,7 @@ final class StreamAllocator {
       usedKbps += getWholeShare(runLength) * (lowestKbps - keyKbps);
       allocations.add(new Allocation(stream.streamId(), getLowest(stream), runLength));
     }
-    return new Result(allocations, Collections.emptyList(), Math.round(usedKbps));
+    return new Result(allocations, Collections.emptyList(), Math.round(usedKbps), Times.NEVER_US);
   }
 
   private static int getLowest(Directory.Entry stream) {

@@ -177,7 +177,11 @@ final class VenuePlanner {
                 nowUs,
                 elapsedUs,
                 new RadioController.Observation(
-AirtimeBudget.getGoodputKbps(delivery, LoadPlanner.getAirtimeKbps(plan, delivery, radio), AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()), demands.streams()),
+                    AirtimeBudget.getGoodputKbps(
+                        delivery,
+                        LoadPlanner.getAirtimeKbps(plan, delivery, radio),
+                        AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()),
+                        demands.streams()),
                     reporting ? lossLevel : Double.NaN,
                     zone.load().kbps(),
                     measuring && !started && !measurable,
@@ -191,6 +195,7 @@ AirtimeBudget.getGoodputKbps(delivery, LoadPlanner.getAirtimeKbps(plan, delivery
             plan, measuredFromUs, probeInterval, blocks, delivery, controller, zone.load());
     Load load =
         LoadPlanner.planLoad(
+            nowUs,
             measured,
             radio,
             demands,
@@ -227,6 +232,7 @@ AirtimeBudget.getGoodputKbps(delivery, LoadPlanner.getAirtimeKbps(plan, delivery
         new Load(
             Collections.emptyList(),
             Collections.emptyList(),
+            nowUs,
             0,
             0,
             0,

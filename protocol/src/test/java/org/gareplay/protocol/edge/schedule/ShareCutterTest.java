@@ -180,6 +180,7 @@ class ShareCutterTest {
             new Load(
                 planned.load().allocations(),
                 List.of(),
+                0,
                 4000,
                 4000,
                 0,
@@ -211,6 +212,7 @@ class ShareCutterTest {
             new Load(
                 planned.load().allocations(),
                 List.of(),
+                0,
                 4000,
                 4000,
                 0,
