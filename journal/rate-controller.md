@@ -1,5 +1,7 @@
 # One rate controller on leading signals
 
+[The radio controller](radio-controller.md) has replaced this loop. The sections on modulation, reuse, zones and the tower still apply.
+
 ## Problem
 
 `81c4eb3` had a capacity filter, a load limit, fixed reserves and plan trials. Each reacted to misses, seconds late, and their
