@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a zone's cameras and pushed clips take, and what follows for its heads.
  *
- * @param settledAtUs until then, no camera rises, because another has yet to fall
  * @param capacityKbps the bitrate that the radio and the tower allow all video together
  * @param savedKbps the part of that which is reserved for saved video that phones request
  * @param airtimeDemand the bitrate of the top renditions over what the channel carries
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public record Load(
     List<Allocation> allocations,
     List<Grant> clipGrants,
-    long settledAtUs,
     double kbps,
     double capacityKbps,
     double savedKbps,
@@ -63,7 +61,6 @@ public record Load(
             Directory.MAX_STREAM_COUNT,
             in -> new Allocation(in.readInt32(), in.readUint8(), in.readUint8())),
         reader.readList(Demand.MAX_CLIP_COUNT, Grant::readFrom),
-        reader.readInt64(),
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
@@ -86,7 +83,6 @@ public record Load(
     return spare.writeTo(
         writer
             .writeList(clipGrants, Grant::writeTo)
-            .writeInt64(settledAtUs)
             .writeFloat32(kbps)
             .writeFloat32(capacityKbps)
             .writeFloat32(savedKbps)

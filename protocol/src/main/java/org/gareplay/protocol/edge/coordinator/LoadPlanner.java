@@ -33,7 +33,6 @@ final class LoadPlanner {
    * @param reportCount the blocks that have reported, which they do before their phones are counted
    */
   static Load planLoad(
-      long nowUs,
       ZoneSchedule previous,
       RadioProfile radio,
       ZoneDemands demands,
@@ -51,11 +50,9 @@ final class LoadPlanner {
     Load last = previous.load();
     StreamAllocator.Result live =
         StreamAllocator.allocateStreams(
-            nowUs,
             demands,
             rates,
-            new StreamAllocator.Result(
-                last.allocations(), last.clipGrants(), last.kbps(), last.settledAtUs()),
+            new StreamAllocator.Result(last.allocations(), last.clipGrants(), last.kbps()),
             (1 - replayShare) * capacityKbps,
             sheddingKbps);
     double kbps = Math.max(1, live.kbps());
@@ -84,7 +81,6 @@ final class LoadPlanner {
     return new Load(
         live.allocations(),
         live.clipGrants(),
-        live.settledAtUs(),
         live.kbps(),
         capacityKbps,
         replayShare * capacityKbps,

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.time.Times;
 
 /**
  * Divides a zone's capacity among its watched cameras and pushed clips. Every camera gets its key
@@ -22,13 +21,8 @@ final class StreamAllocator {
   /** A higher load needs this much spare capacity, which exceeds the noise of a mean delivery. */
   private static final double RISE_FACTOR = 1.05;
 
-  /**
-   * The allocations, and the mean bitrate that they relay.
-   *
-   * @param settledAtUs see {@link Load#settledAtUs}
-   */
-  record Result(
-      List<Allocation> allocations, List<Grant> clipGrants, double kbps, long settledAtUs) {}
+  /** The allocations, and the mean bitrate that they relay. */
+  record Result(List<Allocation> allocations, List<Grant> clipGrants, double kbps) {}
 
   private StreamAllocator() {}
 
@@ -40,7 +34,6 @@ final class StreamAllocator {
    *     still picture for everybody
    */
   static Result allocateStreams(
-      long nowUs,
       ZoneDemands demands,
       RenditionRates rates,
       Result previous,
@@ -71,42 +64,10 @@ final class StreamAllocator {
       all.add(clip);
     }
     double limitKbps = Math.min(capacityKbps, Math.max(previous.kbps, capacityKbps / RISE_FACTOR));
-    int[] renditions =
-        UtilityAllocator.allocateRenditions(all, currentKbps, Math.max(lowest.kbps, limitKbps));
-    long settledAtUs =
-        deferRises(nowUs, previous.settledAtUs, demands, all, currentKbps, renditions);
-    return createResult(all, cameraCount, renditions, settledAtUs);
-  }
-
-  /**
-   * Cameras have their key frames at different times, so an exchange of capacity would overlap.
-   * Undoes the rises in {@code renditions} until the falls have taken effect, and returns that
-   * time.
-   */
-  private static long deferRises(
-      long nowUs,
-      long settledAtUs,
-      ZoneDemands demands,
-      List<Demand> all,
-      int[] currentKbps,
-      int[] renditions) {
-    List<Integer> risingIndexes = new ArrayList<>();
-    long loweredAtUs = Times.NEVER_US;
-    for (int index = 0; index < demands.streams().size(); index++) {
-      int kbps = all.get(index).getKbps(renditions[index]);
-      if (kbps < currentKbps[index]) {
-        long gopUs = 1000L * demands.streams().get(index).format().gopMs();
-        loweredAtUs = Math.max(loweredAtUs, nowUs + gopUs);
-      } else if (kbps > currentKbps[index] && currentKbps[index] > 0) {
-        risingIndexes.add(index);
-      }
-    }
-    long nextUs = risingIndexes.isEmpty() ? settledAtUs : Math.max(settledAtUs, loweredAtUs);
-    if (nowUs < nextUs) {
-      risingIndexes.forEach(
-          index -> renditions[index] = all.get(index).renditionKbps().indexOf(currentKbps[index]));
-    }
-    return nextUs;
+    return createResult(
+        all,
+        cameraCount,
+        UtilityAllocator.allocateRenditions(all, currentKbps, Math.max(lowest.kbps, limitKbps)));
   }
 
   private static Demand createDemand(Directory.Entry stream, RenditionRates rates, int audience) {
@@ -119,8 +80,7 @@ final class StreamAllocator {
         Math.max(1, stream.floorKbps()));
   }
 
-  private static Result createResult(
-      List<Demand> demands, int cameraCount, int[] renditions, long settledAtUs) {
+  private static Result createResult(List<Demand> demands, int cameraCount, int[] renditions) {
     List<Allocation> allocations = new ArrayList<>();
     List<Grant> clipGrants = new ArrayList<>();
     double totalKbps = 0;
@@ -134,7 +94,7 @@ final class StreamAllocator {
         clipGrants.add(new Grant(id, renditions[index], kbps));
       }
     }
-    return new Result(allocations, clipGrants, totalKbps, settledAtUs);
+    return new Result(allocations, clipGrants, totalKbps);
   }
 
   /** Returns the lowest rendition of each of {@code streams}, which are in rank order. */
@@ -162,7 +122,7 @@ final class StreamAllocator {
       usedKbps += getWholeShare(runLength) * (lowestKbps - keyKbps);
       allocations.add(new Allocation(stream.streamId(), getLowest(stream), runLength));
     }
-    return new Result(allocations, Collections.emptyList(), Math.round(usedKbps), Times.NEVER_US);
+    return new Result(allocations, Collections.emptyList(), Math.round(usedKbps));
   }
 
   private static int getLowest(Directory.Entry stream) {

@@ -177,11 +177,7 @@ final class VenuePlanner {
                 nowUs,
                 elapsedUs,
                 new RadioController.Observation(
-                    AirtimeBudget.getGoodputKbps(
-                        delivery,
-                        LoadPlanner.getAirtimeKbps(plan, delivery, radio),
-                        AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()),
-                        demands.streams()),
+AirtimeBudget.getGoodputKbps(delivery, LoadPlanner.getAirtimeKbps(plan, delivery, radio), AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()), demands.streams()),
                     reporting ? lossLevel : Double.NaN,
                     zone.load().kbps(),
                     measuring && !started && !measurable,
@@ -195,7 +191,6 @@ final class VenuePlanner {
             plan, measuredFromUs, probeInterval, blocks, delivery, controller, zone.load());
     Load load =
         LoadPlanner.planLoad(
-            nowUs,
             measured,
             radio,
             demands,
@@ -232,7 +227,6 @@ final class VenuePlanner {
         new Load(
             Collections.emptyList(),
             Collections.emptyList(),
-            nowUs,
             0,
             0,
             0,

@@ -31,10 +31,9 @@ class StreamAllocatorTest {
   private static List<Allocation> allocate(
       double capacityKbps, Map<Integer, Integer> audiences, StreamFormat... formats) {
     return StreamAllocator.allocateStreams(
-            0,
             new ZoneDemands(createStreams(formats), audiences, List.of(), 2000),
             new RenditionRates(),
-            new StreamAllocator.Result(List.of(), List.of(), capacityKbps, 0),
+            new StreamAllocator.Result(List.of(), List.of(), capacityKbps),
             capacityKbps,
             capacityKbps)
         .allocations();
@@ -89,23 +88,12 @@ class StreamAllocatorTest {
   }
 
   @Test
-  void shouldRaiseCameraOnlyOnceTheLoweredOneHasHadAKeyFrame() {
-    SyntheticVenue venue = createVenue();
-    venue.viewerCounts = block -> List.of(45, 4, 1);
-
-    venue.runFor(2 * SECOND_US);
-    assertThat(listRenditions(venue, 0)).containsExactly(2, 2, 2);
-    venue.runFor(SECOND_US / 5);
-    assertThat(listRenditions(venue, 0)).containsExactly(0, 2, 2);
-  }
-
-  @Test
   void shouldGiveCameraItsFloorWhateverTheAudience() {
     SyntheticVenue venue = createVenue();
     List<Directory.Entry> streams = new ArrayList<>(venue.directory.streams());
     streams.set(0, streams.get(0).withFloor(2000));
     venue.directory = new Directory(2, 1, 2000, streams);
-    venue.runFor(3 * SECOND_US);
+    venue.runFor(SECOND_US / 5);
 
     assertThat(listRenditions(venue, 0)).startsWith(1);
   }

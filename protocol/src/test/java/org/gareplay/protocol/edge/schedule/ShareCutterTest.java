@@ -180,7 +180,6 @@ class ShareCutterTest {
             new Load(
                 planned.load().allocations(),
                 List.of(),
-                0,
                 4000,
                 4000,
                 0,
@@ -212,7 +211,6 @@ class ShareCutterTest {
             new Load(
                 planned.load().allocations(),
                 List.of(),
-                0,
                 4000,
                 4000,
                 0,
