@@ -17,6 +17,12 @@ Replays got the remainder.
 | The total rises into 5 % of room | 10 %, as for one camera before | The budget now covers a segment's variation in size. Several cameras fill the capacity in small steps, so all of the room is lost. |
 | A floor is a bitrate | A rendition index; a weight | It survives a change of the ladder, and an operator can check it. |
 
+## What failed
+
+Cameras have their key frames at different times, so an exchange of capacity can overlap for a group of pictures. Deferring the rise until the fall had taken effect
+(the commit "Raise a camera only after the one that yields has fallen") gained no motion on three venues. On one it changed the allocation 9 times in 20 s instead of 6, and played 0.60 instead of 0.72 Mbit/s.
+On the other two, the allocation changes 0 and 3 times in 20 s without it.
+
 ## Gain
 
 Single runs on seed 1, with `--payload count`: about 350 phones (630 in the strip) for 34 s. Each cell is `played_mbps` and `motion_share`.
@@ -30,5 +36,7 @@ Single runs on seed 1, with `--payload count`: about 350 phones (630 in the stri
 | Three cameras, no rate control, power control or aggregation | 0.69, 0.9999 | 0.89, 0.9964 | 1.24, 0.9995 |
 | Four cameras, exponent 3.5, bursts of 60 ms | 0.41, 0.9965 | 0.52, 0.9915 | 1.57, 0.9964 |
 | Four cameras on a strip of 270 m with spatial reuse, 80 MHz | 0.65, 0.9995 | Not run | 2.82, 1 |
+
+The whole `cameras-stand.json` plays 3.59 Mbit/s on seed 11 with `--payload count`, at a motion share of 0.9999, once the tower's supply had changed too.
 
 Equal audiences gain nothing: any split has the same mean. The most watched camera now takes most of the load, so an overload costs more viewers their motion than before.

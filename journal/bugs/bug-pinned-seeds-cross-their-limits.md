@@ -2,7 +2,8 @@
 
 - **Trigger:** Two fixes changed the timing of every simulation, and no rule of the relaying: the [shared checksum](../long-frames.md) at 40 and 80 MHz, and the
   [further fsync](../one-deadline-per-segment.md) before a manifest.
-- **State:** Not fixed. Each test keeps its seed, workload and limit. Only the broken assertion is expected to fail; the others still bind.
+- **Later:** With [the radio controller](../radio-controller.md), both envelope seeds and the quiet scene pass. Why seed 90817 does was not traced.
+- **State then:** Not fixed. Each test keeps its seed, workload and limit. Only the broken assertion is expected to fail; the others still bind.
 
 | Test | Limit | Now | What is known |
 |---|---|---|---|

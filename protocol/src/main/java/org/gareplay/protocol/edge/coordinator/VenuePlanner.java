@@ -177,7 +177,11 @@ final class VenuePlanner {
                 nowUs,
                 elapsedUs,
                 new RadioController.Observation(
-AirtimeBudget.getGoodputKbps(delivery, LoadPlanner.getAirtimeKbps(plan, delivery, radio), AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()), demands.streams()),
+                    AirtimeBudget.getGoodputKbps(
+                        delivery,
+                        LoadPlanner.getAirtimeKbps(plan, delivery, radio),
+                        AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()),
+                        demands.streams()),
                     reporting ? lossLevel : Double.NaN,
                     zone.load().kbps(),
                     measuring && !started && !measurable,
