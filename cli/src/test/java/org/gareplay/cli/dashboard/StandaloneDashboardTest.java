@@ -131,6 +131,10 @@ class StandaloneDashboardTest {
     dashboard.click("#streams button:text-is('Resume')");
     fans.forEach(fan -> assertThat(fan.locator("#replays")).containsText("Opening goal"));
 
+    fans.get(0).click("#last-ten");
+    assertThat(fans.get(0).locator("#toast")).hasText("Saved to Replays");
+    assertThat(fans.get(1).locator("#replays")).containsText("Halfway line at");
+
     dashboard.onDialog(Dialog::accept);
     dashboard.getByLabel("Ticket token").fill(issueToken(2));
     dashboard.click("#revoke-token button");

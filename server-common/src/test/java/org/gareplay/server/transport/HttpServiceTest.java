@@ -143,7 +143,7 @@ class HttpServiceTest {
     AtomicInteger blockedCount = new AtomicInteger();
     CountDownLatch exhausted = new CountDownLatch(1);
     CountDownLatch released = new CountDownLatch(1);
-    List<Socket> sockets = Stream.generate(Socket::new).limit(300).toList();
+    List<Socket> sockets = Stream.generate(Socket::new).limit(400).toList();
     try (HttpService plain =
         new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, keys, config -> {})) {
       plain
@@ -165,8 +165,14 @@ class HttpServiceTest {
               });
       plain.start();
       try {
-        for (Socket socket : sockets) {
+        for (Socket socket : sockets.subList(0, 300)) {
           startRequest(socket, publicPort);
+        }
+        // Jetty can keep a thread in reserve, which only a further request takes.
+        for (Socket socket : sockets.subList(300, 400)) {
+          if (!exhausted.await(100, TimeUnit.MILLISECONDS)) {
+            startRequest(socket, publicPort);
+          }
         }
         assertThat(exhausted.await(60, TimeUnit.SECONDS)).isTrue();
         HttpRequest request =
