@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,9 +142,9 @@ class HttpServiceTest {
   void shouldAnswerWhileAllThreadsOfThePublicPortAreBlocked() throws Exception {
     int publicPort = TestPorts.reservePort();
     AtomicInteger blockedCount = new AtomicInteger();
-    CountDownLatch exhausted = new CountDownLatch(1);
+    CompletableFuture<QueuedThreadPool> publicPool = new CompletableFuture<>();
     CountDownLatch released = new CountDownLatch(1);
-    List<Socket> sockets = Stream.generate(Socket::new).limit(400).toList();
+    List<Socket> sockets = Stream.generate(Socket::new).limit(300).toList();
     try (HttpService plain =
         new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, keys, config -> {})) {
       plain
@@ -157,24 +158,25 @@ class HttpServiceTest {
                             .getConnectionMetaData()
                             .getConnector()
                             .getExecutor();
-                if (blockedCount.incrementAndGet()
-                    == pool.getMaxThreads() - pool.getLeasedThreads()) {
-                  exhausted.countDown();
-                }
+                publicPool.complete(pool);
+                blockedCount.incrementAndGet();
                 released.await();
               });
       plain.start();
       try {
-        for (Socket socket : sockets.subList(0, 300)) {
+        for (Socket socket : sockets) {
           startRequest(socket, publicPort);
         }
-        // Jetty can keep a thread in reserve, which only a further request takes.
-        for (Socket socket : sockets.subList(300, 400)) {
-          if (!exhausted.await(100, TimeUnit.MILLISECONDS)) {
-            startRequest(socket, publicPort);
-          }
+        QueuedThreadPool pool = publicPool.get(60, TimeUnit.SECONDS);
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        // A reserved thread takes no queued job, so a new connection cannot use it.
+        while (blockedCount.get() + pool.getCurrentReservedThreads()
+            < pool.getMaxThreads() - pool.getLeasedThreads()) {
+          assertThat(deadlineNs - System.nanoTime())
+              .as("time left to block all threads")
+              .isPositive();
+          Thread.sleep(10);
         }
-        assertThat(exhausted.await(60, TimeUnit.SECONDS)).isTrue();
         HttpRequest request =
             HttpRequest.newBuilder(
                     new Address(Address.LOOPBACK_HOST, plain.getPort())
