@@ -56,7 +56,10 @@ public final class MessageServer implements AutoCloseable {
                 1, Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors() / 2)));
     var unused =
         loop.terminationFuture()
-            .addListener(termination -> edgeWorkers.shutdownGracefully(0, 2, TimeUnit.SECONDS));
+            .addListener(
+                termination -> {
+                  var unusedShutdown = edgeWorkers.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+                });
     listener =
         Listeners.bindListener(
             loop, loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));

@@ -1,7 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +112,7 @@ final class LiveSupply {
   List<ContentCatalogue.Entry> takeGenerations(
       long nowUs, Deque<LiveGeneration> window, ClusterPart part) {
     if (!behind) {
-      return Collections.emptyList();
+      return new ArrayList<>();
     }
     behind = false;
     if (startedAtUs == Times.FOREVER_US) {

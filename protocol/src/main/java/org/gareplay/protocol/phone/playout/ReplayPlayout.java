@@ -177,7 +177,7 @@ public final class ReplayPlayout {
     int backlogMs = serveMissedSegments(tail);
     recovering = backlogMs > 0;
     boolean fromTower =
-        forClip && !recovering
+        (forClip && !recovering)
             ? clipRequests.values().stream().allMatch(ClipRequest::isFromTower)
             : fetcher.isChannelFull();
     fetcher.fetchSegments(interleaveFetchLists(), forClip, fromTower, tail, backlogMs);
