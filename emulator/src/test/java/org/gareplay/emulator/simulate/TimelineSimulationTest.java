@@ -9,6 +9,7 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Playout against the real origin, while cameras pause and timelines fail to arrive. */
@@ -47,16 +48,23 @@ class TimelineSimulationTest extends SimulationFixture {
     assertFullFrom(14_000 / segmentMs, segmentMs);
   }
 
-  @Test
-  void segmentCutShort_isDegradedByItsDeadline() throws IOException {
+  /** The segment is published at 13.5 s, so only the longer outage outlasts its deadline. */
+  @ParameterizedTest
+  @CsvSource({"5, 0", "9, 12"})
+  void segmentCutShort_isDegradedByItsDeadline(int outageSeconds, int minDegradedCount)
+      throws IOException {
+    String outage = "'at_s':7.9,'target':{},'duration_s':" + outageSeconds;
     runEvents(
         2000,
         CAMERA_CRASH
-            + ",{'at_s':7.9,'duration_s':5,'action':'cut','links':['radio_rx'],'target':{}},"
-            + "{'at_s':7.9,'duration_s':5,'action':'set','values':{'phones.downlink_mbps':0.05},'target':{}}");
+            + (",{" + outage + ",'action':'cut','links':['radio_rx']}")
+            + (",{" + outage + ",'action':'set','values':{'phones.downlink_mbps':0.05}}"));
 
     assertThat(readEvents(HistoryEvent.Played.class))
-        .anyMatch(played -> played.segment() == 4 && played.outcome() != Outcome.FULL);
+        .filteredOn(played -> played.segment() == 4)
+        .hasSize(12)
+        .filteredOn(played -> played.outcome() != Outcome.FULL)
+        .hasSizeGreaterThanOrEqualTo(minDegradedCount);
   }
 
   @Test
