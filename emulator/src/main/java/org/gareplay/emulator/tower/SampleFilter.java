@@ -5,9 +5,9 @@ import java.util.HashSet;
 import java.util.Set;
 import org.gareplay.emulator.scenario.TowerSettings;
 import org.gareplay.emulator.scenario.Venue;
-import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.DownloaderShares;
+import org.gareplay.protocol.edge.admission.TowerBudget;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -22,7 +22,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
  */
 final class SampleFilter {
   private static final double BURST_SECONDS =
-      DirectDownloads.PRIORITY_SHARE * DirectDownloads.BURST_SECONDS;
+      TowerBudget.PRIORITY_SHARE * TowerBudget.BURST_SECONDS;
 
   private static final long DOWNLOADER_WINDOW_US = 1_000_000;
 
@@ -103,8 +103,8 @@ final class SampleFilter {
             / settings.edgesPerSector();
     budget.bytesPerSecond =
         Math.min(
-                DirectDownloads.LIVE_BYTES_PER_SECOND * clusterCount,
-                DirectDownloads.DIRECT_BANDWIDTH_SHARE * settings.sectorMbps() * 1e6 / 8)
+                TowerBudget.LIVE_BYTES_PER_SECOND * clusterCount,
+                TowerBudget.DIRECT_SHARE * settings.sectorMbps() * 1e6 / 8)
             / settings.edgesPerSector();
     return budget;
   }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.session.Downlink;
@@ -18,7 +17,6 @@ import org.gareplay.protocol.edge.session.SendWindow;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -30,14 +28,6 @@ import org.gareplay.protocol.wire.Counters;
  * layers come first, then live dependent layers, then saved video.
  */
 public final class DirectDownloads {
-  /** Live video gets less than a copy of a 4 Mbit/s stream per cluster, however idle the tower. */
-  public static final double LIVE_BYTES_PER_SECOND = 420_000;
-
-  /** Phones ask shortly before a deadline, so a burst is the budget of the longest segment. */
-  public static final double BURST_SECONDS = StreamFormat.MAX_SEGMENT_MS / 1000.0;
-
-  /** Each priority may use this share of the burst of the one above, which thus finds budget. */
-  public static final double PRIORITY_SHARE = 0.7;
 
   /** Visitors may load a sector whose edges do not count them, so they get few downloads. */
   private static final double VISITOR_DOWNLOADS_PER_SECOND = 1.5;
@@ -50,11 +40,6 @@ public final class DirectDownloads {
   /** With fewer slots in use, live downloads may take half of the heads' reserve. */
   private static final int MIN_TOP_UP_SLOT_COUNT = 3;
 
-  public static final double DIRECT_BANDWIDTH_SHARE = 0.3;
-
-  /** Recovery also takes what stripes leave of this share of the tower. */
-  private static final double RECOVERY_BANDWIDTH_SHARE = 0.55;
-
   /**
    * A recovery yields its slot at this lead over a waiting one. Each change idles a slot for 1 s.
    */
@@ -62,12 +47,6 @@ public final class DirectDownloads {
 
   /** A recovery that heads have not completed in this time gets its share of the tower again. */
   private static final long MAX_HEAD_RECOVERY_US = 30_000_000;
-
-  /** Where control messages take 15 % of a tower, stripes need the rest to drain their bursts. */
-  private static final double CONTROL_WEIGHT = 2;
-
-  /** Early top-ups may take this share of the bytes for live top-ups. */
-  private static final double EARLY_SHARE = 0.3;
 
   private record Request(
       long receivedAtUs, Session session, UplinkMessage.SymbolRequest message, int symbolCount) {}
@@ -80,18 +59,13 @@ public final class DirectDownloads {
   private final SplittableRandom random;
   private final Counters counters;
   private final TokenBucket visitorAllowance = new TokenBucket();
-  private final TokenBucket liveAllowance = new TokenBucket();
-  private final TokenBucket earlyAllowance = new TokenBucket();
-  private final TokenBucket totalAllowance = new TokenBucket();
-  private final TokenBucket recoveryAllowance = new TokenBucket();
 
   /** The phones that are asking for missed live segments, and when each last did. */
   private final Map<Integer, Long> recoveryTimesUs = new HashMap<>();
 
+  private final TowerBudget budget = new TowerBudget();
   private final SendWindow window = new SendWindow();
   private long minWindowBytes;
-  private double liveBytesPerSecond;
-  private double totalBytesPerSecond;
 
   /** The blocks whose heads' downlinks limit a recovery. */
   private List<Integer> slowBlocks = Collections.emptyList();
@@ -114,38 +88,13 @@ public final class DirectDownloads {
     this.counters = counters;
   }
 
-  public void setBudget(int clusterCount, double availableMbps) {
-    totalBytesPerSecond = availableMbps * 1e6 / 8;
-    liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, totalBytesPerSecond);
+  public TowerBudget getBudget() {
+    return budget;
   }
 
   /** Sets the unconfirmed bytes that are allowed before any download has been confirmed. */
   public void setMinWindowBytes(long minWindowBytes) {
     this.minWindowBytes = minWindowBytes;
-  }
-
-  /** Charges {@code byteCount} bytes of stripes to the bandwidth that they share with recovery. */
-  public void addStripeBytes(long nowUs, long byteCount) {
-    takeRecoveryAllowance(nowUs, byteCount, 2);
-  }
-
-  /**
-   * Charges {@code byteCount} bytes of records and control messages, which on a small tower take
-   * most of what stripes leave. They never use up the burst that only key layers may take.
-   */
-  public void addControlBytes(long nowUs, long byteCount) {
-    totalAllowance.tryTake(
-        nowUs,
-        CONTROL_WEIGHT * byteCount,
-        totalBytesPerSecond,
-        (1 + PRIORITY_SHARE) / 2 * BURST_SECONDS * totalBytesPerSecond);
-  }
-
-  /** Takes {@code byteCount} bytes, unless {@code burstSeconds} of the bandwidth are in use. */
-  private boolean takeRecoveryAllowance(long nowUs, long byteCount, double burstSeconds) {
-    double bytesPerSecond = totalBytesPerSecond * RECOVERY_BANDWIDTH_SHARE / DIRECT_BANDWIDTH_SHARE;
-    return recoveryAllowance.tryTake(
-        nowUs, (double) byteCount, bytesPerSecond, burstSeconds * bytesPerSecond);
   }
 
   /** Returns how much more may be queued. A phone that has fallen silent holds up no other. */
@@ -192,21 +141,14 @@ public final class DirectDownloads {
     }
   }
 
-  /**
-   * Serves a request at once, if it leaves half of the slots and most of the bytes to the others.
-   */
+  /** Serves a request at once, if it leaves half of the slots to the others. */
   private void serveEarlyRequest(long nowUs, Session session, UplinkMessage.SymbolRequest message) {
     int symbolCount = message.deficits().stream().mapToInt(Deficit::symbolCount).sum();
-    double bytesPerSecond = EARLY_SHARE * liveBytesPerSecond;
+
     if (waiting.isEmpty()
         && transfers.isEmpty()
         && catalogue.isLive(nowUs, message.segment())
-        && downloaders.canAdmitEarly(session.phoneId)
-        && earlyAllowance.tryTake(
-            nowUs,
-            (double) symbolCount * RadioProfile.MAX_FRAME_BYTES,
-            bytesPerSecond,
-            bytesPerSecond / 2)) {
+        && downloaders.canAdmitEarly(session.phoneId)) {
       serveRequest(nowUs, new Request(nowUs, session, message, symbolCount));
     }
   }
@@ -215,7 +157,7 @@ public final class DirectDownloads {
   public void serveRequests(long nowUs, boolean towerCongested) {
     congested = towerCongested;
     window.updateWindow(nowUs, congested);
-    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
+    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * TowerBudget.BURST_SECONDS);
     waiting.sort(Comparator.comparingInt(Request::symbolCount));
     waiting.removeIf(
         request -> nowUs - request.receivedAtUs > MAX_WAIT_US || serveRequest(nowUs, request));
@@ -305,12 +247,17 @@ public final class DirectDownloads {
     boolean supplied = transfer.isSupplied();
     Map<ContentCatalogue.Entry, Integer> counts = transfer.planBurst(nowUs, catalogue);
     int bytes = countBytes(counts);
+    // Clips leave a third of the slots free, because a live top-up cannot wait for one.
+    int keptCount = isRecovering(session) ? 0 : downloaders.countBurstSlots() / 2;
     if (bytes > 0
         && getFreeWindowBytes(nowUs) > 0
         && !(supplied && hasQueue(session))
-        && isAdmitted(nowUs, session, supplied, mayUseReserve(nowUs, transfer))
-        && ((isRecovering(session) && takeRecoveryAllowance(nowUs, bytes, 1))
-            || takeAllowances(nowUs, session, bytes, false, false))) {
+        && isAdmitted(nowUs, session, supplied, mayUseReserve(nowUs, transfer), keptCount)
+        && budget.tryTake(
+            nowUs,
+            session,
+            bytes,
+            isRecovering(session) ? TowerBudget.Priority.RECOVERY : TowerBudget.Priority.REPLAY)) {
       sendSymbols(nowUs, session, counts);
       transfer.recordBurst(nowUs, counts, bytes);
       counters.increment("direct_downloads");
@@ -331,7 +278,7 @@ public final class DirectDownloads {
     SegmentId segment = request.message.segment();
     if (congested
         || getFreeWindowBytes(nowUs) <= 0
-        || !isAdmitted(nowUs, session, supplied, mayTopUpFromReserve())
+        || !isAdmitted(nowUs, session, supplied, mayTopUpFromReserve(), 0)
         || request.message.deficits().stream()
             .anyMatch(
                 deficit ->
@@ -368,7 +315,9 @@ public final class DirectDownloads {
         && downloaders.countBurstSlots() < MIN_TOP_UP_SLOT_COUNT;
   }
 
-  private boolean isAdmitted(long nowUs, Session session, boolean supplied, boolean reserve) {
+  /** Returns whether the phone has a slot, or gets one that leaves {@code keptCount} free. */
+  private boolean isAdmitted(
+      long nowUs, Session session, boolean supplied, boolean reserve, int keptCount) {
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
     double awaitedCount =
         isRecovering(session) ? 0 : downloaders.countAwaitedSlots(recoveryTimesUs.keySet());
@@ -379,13 +328,13 @@ public final class DirectDownloads {
         || (!overdue
             && (reserve
                 ? downloaders.canAdmitOverdue(session.phoneId)
-                : downloaders.canAdmitOptional(session.phoneId, awaitedCount))
+                : downloaders.canAdmitOptional(session.phoneId, awaitedCount + keptCount))
             && (!session.isVisitor()
                 || visitorAllowance.tryTake(
                     nowUs,
                     1,
                     VISITOR_DOWNLOADS_PER_SECOND,
-                    BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND)));
+                    TowerBudget.BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND)));
   }
 
   /** Returns the bytes sent, or -1 for a refusal. Part of a live layer would be of no use. */
@@ -415,7 +364,15 @@ public final class DirectDownloads {
     int bytes = countBytes(counts);
     if (bytes > 0
         && ((!keyLayer && bytes > maxBytes)
-            || !takeAllowances(nowUs, session, bytes, true, keyLayer))) {
+            || !budget.tryTake(
+                nowUs,
+                session,
+                bytes,
+                request.early()
+                    ? TowerBudget.Priority.EARLY
+                    : keyLayer
+                        ? TowerBudget.Priority.LIVE_KEY
+                        : TowerBudget.Priority.LIVE_DEPENDENT))) {
       return -1;
     }
     sendSymbols(nowUs, session, counts);
@@ -447,22 +404,5 @@ public final class DirectDownloads {
           downlink.sendStripe(
               session, new DownlinkMessage.Stripe(entry.info.id(), nowUs, false, 0, symbols));
         });
-  }
-
-  /** One phone gets at most half of a budget; its allowance counts seconds at that rate. */
-  private boolean takeAllowances(
-      long nowUs, Session session, int bytes, boolean live, boolean keyLayer) {
-    double burstSeconds =
-        BURST_SECONDS * (!live ? PRIORITY_SHARE * PRIORITY_SHARE : keyLayer ? 1 : PRIORITY_SHARE);
-    double phoneSeconds = 2 * bytes / (live ? LIVE_BYTES_PER_SECOND : totalBytesPerSecond);
-    if (!session.downloadAllowance.isBelow(nowUs, 1, burstSeconds)
-        || !totalAllowance.isBelow(nowUs, totalBytesPerSecond, burstSeconds * totalBytesPerSecond)
-        || (live
-            && !liveAllowance.tryTake(
-                nowUs, bytes, liveBytesPerSecond, burstSeconds * liveBytesPerSecond))) {
-      return false;
-    }
-    session.downloadAllowance.tryTake(nowUs, phoneSeconds, 1, Double.MAX_VALUE);
-    return totalAllowance.tryTake(nowUs, bytes, totalBytesPerSecond, Double.MAX_VALUE);
   }
 }

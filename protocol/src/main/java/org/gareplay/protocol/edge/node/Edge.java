@@ -429,8 +429,7 @@ public final class Edge implements EdgeNode {
     sector.updateHeads(nowUs, tower.getCautiousMbps());
     records.setCapacity(tower.getRecordMbps() * sector.getServedShare());
     long stripeBytes = scheduler.takeConfirmedBytes(nowUs);
-    directDownloads.addStripeBytes(nowUs, stripeBytes);
-    directDownloads.addControlBytes(nowUs, downlink.takeControlBytes());
+    directDownloads.getBudget().addTraffic(nowUs, stripeBytes, downlink.takeControlBytes());
     tower.addSample(
         nowUs,
         stripeBytes,

@@ -235,11 +235,11 @@ final class Sector {
     downloaders.setLimits(limit, settledLimit);
     downloaders.setTotalLimit(totalLimit);
     downloaders.setUnsuppliedClusterCount(unsuppliedCount);
-    directDownloads.setBudget(
-        clusters.size(),
-        DirectDownloads.DIRECT_BANDWIDTH_SHARE
-            * getServedShare()
-            * Math.min(cautiousMbps, capacity.get().sectorMbps()));
+    directDownloads
+        .getBudget()
+        .setCapacity(
+            clusters.size(),
+            getServedShare() * Math.min(cautiousMbps, capacity.get().sectorMbps()));
   }
 
   /** Updates the clusters; direct downloads assume at most {@code cautiousMbps} of the sector. */

@@ -11,15 +11,19 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.coordinator.Allocation;
 import org.gareplay.protocol.edge.coordinator.Delivery;
 import org.gareplay.protocol.edge.coordinator.Load;
+import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which symbols of each generation one cluster transmits. See journal/window-code.md. */
@@ -100,6 +104,9 @@ final class ShareCutter {
   private final Map<Long, Chain> chainsByFlowId = new TreeMap<>();
   private double rounding;
 
+  /** When a clip last took the free turns of a channel without repair. */
+  private long replayedAtUs = Times.NEVER_US;
+
   ShareCutter(SplittableRandom random) {
     this.random = random;
     rounding = random.nextDouble();
@@ -128,7 +135,9 @@ final class ShareCutter {
     boolean spanning = saturated && load.towerDemand() < MAX_SUPPLIED_TOWER_DEMAND;
     double redundancy =
         load.redundancy()
-            * (entry.info.keyLayer() ? KEY_LAYER_FACTOR : 1)
+            * (entry.info.keyLayer()
+                ? KEY_LAYER_FACTOR
+                : getDisplacedFactor(nowUs, symbolCount, part))
             * (spanning ? SPANNING_FACTOR : 1);
     // Behind a long queue, the tower tops up more phones so that all others catch up.
     redundancy =
@@ -359,6 +368,7 @@ final class ShareCutter {
     if (load.spare().contentionPercent() == 0) {
       double idleShare = Math.max(0, 1 - (1 + load.optionalShare()) * load.airtimeDemand());
       neededCount *= 1 + IDLE_GAIN * idleShare;
+      replayedAtUs = recovery ? replayedAtUs : nowUs;
     }
     List<Supplier<byte[]>> symbols =
         holders == null && whole ? listSourceSymbols(entry, part) : new ArrayList<>();
@@ -384,6 +394,22 @@ final class ShareCutter {
         // Phones that ask the tower get their manifests from it too.
         toppedUp ? 0 : drawBroadcastCount(part, 0.5),
         holders == null ? head -> true : holders);
+  }
+
+  /**
+   * Returns the factor by which needed frames stand in for the optional ones that a clip displaces:
+   * one standard deviation of a weak phone's reception, within a third of the free airtime.
+   */
+  private double getDisplacedFactor(long nowUs, int symbolCount, ClusterPart part) {
+    if (nowUs - replayedAtUs > FrameBody.ReplayRequest.RENEWAL_INTERVAL_US) {
+      return 1;
+    }
+    ZoneSchedule zone = part.zone();
+    double airtimeKbps =
+        zone.delivery().usableShare()
+            * AirtimePlan.getChannelKbps(part.radio(), zone.plan().rate());
+    double freeRatio = airtimeKbps / Math.max(1, zone.load().redundancy() * zone.load().kbps()) - 1;
+    return 1 + Math.min(1 / Math.sqrt(symbolCount), Math.max(0, freeRatio) / 3);
   }
 
   /**

@@ -49,7 +49,7 @@ class DirectDownloadsTest {
   @BeforeEach
   void closeSlots() {
     catalogue.addRecord(network.origin.publishDirectory(false));
-    downloads.setBudget(1, 100);
+    setDirectMbps(100);
     downloaders.setLimits(0, 0);
   }
 
@@ -88,6 +88,21 @@ class DirectDownloadsTest {
 
     addRequest(2, live, 2);
     assertThat(downloaders.holdsSlot(2)).isTrue();
+  }
+
+  @Test
+  void shouldKeepASlotFromClipsForLiveVideo() {
+    double slotCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
+    downloaders.setLimits(slotCount, slotCount);
+    TestSegment saved = storeClip(1).get(0);
+    for (int phoneId = 0; phoneId < 3; phoneId++) {
+      addRequest(phoneId, saved, 1);
+    }
+    downloads.serveRequests(nowUs + TICK_US, false);
+    assertThat(downloaders.countBurstSlots()).isEqualTo(2);
+
+    addRequest(2, live, 2);
+    assertThat(downloaders.countBurstSlots()).isEqualTo(3);
   }
 
   @Test
@@ -177,7 +192,7 @@ class DirectDownloadsTest {
   @CsvSource({"0, 7.5, 10", "6, 2.5, 4.5"})
   void shouldGiveRecoveryTheBandwidthThatStripesLeave(
       double stripeMbps, double minMbps, double maxMbps) {
-    downloads.setBudget(1, 3);
+    setDirectMbps(3);
 
     List<Long> byteCounts = recoverForTenSeconds(3, 10, stripeMbps);
 
@@ -185,20 +200,23 @@ class DirectDownloadsTest {
         .isBetween(minMbps, maxMbps);
   }
 
-  /** Direct downloads have 200 kbit/s, and control messages take 120. */
-  @Test
-  void shouldServeOnlyKeyLayersWhereControlMessagesTakeWhatStripesLeave() {
+  /** Of 667 kbit/s, control messages take 120, and stripes 65 % or 25 %. */
+  @ParameterizedTest
+  @CsvSource({"1083, false", "417, true"})
+  void shouldServeOnlyKeyLayersWhereControlMessagesTakeWhatStripesLeave(
+      int stripeBytes, boolean dependentServed) {
     catalogue.addGeneration(nowUs, live.getGeneration(0), live.record(), live.contents().get(0));
-    downloads.setBudget(1, 0.2);
+    setDirectMbps(0.2);
     downloaders.setLimits(10, 10);
-    for (long timeUs = nowUs - 10 * SECOND_US; timeUs <= nowUs; timeUs += TICK_US) {
-      downloads.addControlBytes(timeUs, 300);
+    for (long timeUs = nowUs - 30 * SECOND_US; timeUs <= nowUs; timeUs += TICK_US) {
+      downloads.getBudget().addTraffic(timeUs, stripeBytes, 300);
     }
 
     addRequest(0, live, 1);
     downloads.addRequest(nowUs, TestHeads.createSession(1), createRequest(live, 0, 1));
 
-    assertThat(serveRequests(10_000, false)).containsExactly(1);
+    assertThat(serveRequests(10_000, false))
+        .isEqualTo(dependentServed ? List.of(0, 1) : List.of(1));
   }
 
   @Test
@@ -237,7 +255,7 @@ class DirectDownloadsTest {
         }
       }
       downloaders.expireDownloaders(timeUs);
-      downloads.addStripeBytes(timeUs, (long) (stripeMbps * TICK_US / Byte.SIZE));
+      downloads.getBudget().addTraffic(timeUs, (long) (stripeMbps * TICK_US / Byte.SIZE), 0);
       downloads.serveRequests(timeUs, false);
     }
     network.runFor(TestNetwork.TOWER_DELAY_US);
@@ -291,6 +309,11 @@ class DirectDownloadsTest {
 
     downloads.serveRequests(nowUs + TICK_US, false);
     assertThat(getDownloadedBytes()).isZero();
+  }
+
+  /** Direct downloads have 30 % of the tower. */
+  private void setDirectMbps(double mbps) {
+    downloads.getBudget().setCapacity(1, mbps / 0.3);
   }
 
   private long getDownloadedBytes() {

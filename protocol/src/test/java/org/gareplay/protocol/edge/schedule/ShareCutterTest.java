@@ -157,6 +157,24 @@ class ShareCutterTest {
     assertThat((double) quotas.get(2) / quotas.get(0)).isCloseTo(1, within(0.05));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false, true", "0, true, false", "50, false, false"})
+  void shouldAddLiveFramesOnlyWhileAClipFillsAChannelWithoutRepair(
+      int contentionPercent, boolean recovery, boolean expectedAdded) {
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 20_000, false);
+    ContentCatalogue.Entry entry =
+        catalogue.addGeneration(
+            0, segment.getGeneration(1), segment.record(), segment.contents().get(1));
+    ClusterPart part = createLoadedPart(1, contentionPercent);
+    cutter.cutReplayShare(0, entry, 1, recovery, false, part, null);
+
+    Share beside = cutter.cutLiveShare(0, entry, part, PLAYOUT_DELAY_MS, 0, false);
+    Share later = cutter.cutLiveShare(2 * SECOND_US, entry, part, PLAYOUT_DELAY_MS, 0, false);
+
+    assertThat(beside.recodedCount() > later.recodedCount() + 1).isEqualTo(expectedAdded);
+  }
+
   private void cutGeneration(
       ShareCutter cutter, long nowUs, TestSegment segment, int index, ClusterPart part) {
     ContentCatalogue.Entry entry =
