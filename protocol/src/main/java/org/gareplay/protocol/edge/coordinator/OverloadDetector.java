@@ -26,13 +26,18 @@ public record OverloadDetector(
   /** From the start of a group of pictures to the report of its last outcome. */
   private static final long REPORT_LAG_US = 5_000_000;
 
+  /** By then, the frames of a backlog have passed their deadlines and been dropped. */
+  private static final double MAX_LAG_FACTOR = 1.5;
+
   /** A load below this share of the goodput does not explain losses after a cold start. */
   private static final double MIN_STARTING_LOAD_SHARE = 0.6;
 
   /** Returns the next state, whose {@code failedAtUs} is {@code nowUs} if the load has failed. */
   OverloadDetector addSample(
       long nowUs, long elapsedUs, double lossLevel, double loadKbps, double goodputKbps) {
-    boolean newPeak = loadKbps >= peakKbps || nowUs - peakAtUs > REPORT_LAG_US;
+    // A load above the goodput leaves a backlog, which delays the following segments too.
+    double lagUs = REPORT_LAG_US * Math.max(1, Math.min(MAX_LAG_FACTOR, peakKbps / goodputKbps));
+    boolean newPeak = loadKbps >= peakKbps || nowUs - peakAtUs > lagUs;
     double nextPeakKbps = newPeak ? loadKbps : peakKbps;
     double gain = Math.min(1, elapsedUs / SMOOTHING_US);
     double mean = meanLossLevel + gain * (Math.min(MAX_LOSS_LEVEL, lossLevel) - meanLossLevel);

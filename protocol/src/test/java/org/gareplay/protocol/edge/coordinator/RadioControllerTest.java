@@ -67,6 +67,14 @@ class RadioControllerTest {
   }
 
   @Test
+  void shouldNotBlameLowerLoadForLateReportsOnOneThatExceededTheGoodput() {
+    runFor(30, GOODPUT_KBPS, 0);
+    runFor(4, GOODPUT_KBPS / 2, 0);
+
+    assertThat(runFor(2, GOODPUT_KBPS / 2, FAILING_LOSS_LEVEL)).isEqualTo(GOODPUT_KBPS / 2);
+  }
+
+  @Test
   void shouldIgnoreLossesOfOneLateSegment() {
     runFor(30, GOODPUT_KBPS, 0);
 
