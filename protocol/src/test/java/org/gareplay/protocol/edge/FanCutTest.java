@@ -11,7 +11,9 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.CutResult.Status;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FanCut;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +103,20 @@ class FanCutTest {
 
     assertThat(results).hasSize(7).filteredOn(SAVED::equals).hasSize(6);
     assertThat(results.get(5).status()).isEqualTo(Status.RATE_LIMITED);
+  }
+
+  @Test
+  void shouldAnswerARepeatedRequestWithoutCuttingAgain() {
+    byte[] request = new UplinkMessage.CutRequest(1, new FanCut("live", FanCut.LATEST)).toBytes();
+    edge.node.onPhoneMessage(network.getNowUs(), member.id, request);
+    answerCuts(edge, SAVED);
+    member.clearTraffic();
+    edge.node.onPhoneMessage(network.getNowUs(), member.id, request);
+    network.runFor(SECOND_US / 10);
+
+    assertThat(edge.cutBatches).isEmpty();
+    assertThat(member.listDownlink(DownlinkMessage.CutReply.class))
+        .containsExactly(new DownlinkMessage.CutReply(1, SAVED));
   }
 
   private void requestCut(TestPhone phone, FanCut cut) {

@@ -13,6 +13,7 @@ import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the phones' cuts to the origin in batches, with equal ones merged. A phone gets the result
@@ -39,7 +40,19 @@ public final class CutService {
           CutResult.Status.RATE_LIMITED,
           "a ticket allows " + BURST_COUNT + " cuts, then one every " + REFILL_INTERVAL_S + " s");
 
-  private record Waiter(int connectionId, long requestId) {}
+  /** A request that has taken a token. */
+  private static final class Admission {
+    final UplinkMessage.CutRequest request;
+    final long admittedAtUs;
+    @Nullable CutResult result;
+
+    Admission(UplinkMessage.CutRequest request, long admittedAtUs) {
+      this.request = request;
+      this.admittedAtUs = admittedAtUs;
+    }
+  }
+
+  private record Waiter(int connectionId, Admission admission) {}
 
   private final EdgeHost host;
   private final Downlink downlink;
@@ -51,8 +64,10 @@ public final class CutService {
       new TreeMap<>();
   private final Map<Integer, TokenBucket> allowancesByPhoneId = new HashMap<>();
 
-  /** A repetition of a phone's latest admitted request takes no token. */
-  private final Map<Integer, UplinkMessage.CutRequest> admittedByPhoneId = new HashMap<>();
+  /**
+   * Each phone's latest. Until the timeout, a repetition takes no token, and gets the same result.
+   */
+  private final Map<Integer, Admission> admissionsByPhoneId = new HashMap<>();
 
   private long sentAtUs = Times.NEVER_US;
 
@@ -62,18 +77,26 @@ public final class CutService {
   }
 
   public void onRequest(long nowUs, Session session, UplinkMessage.CutRequest request) {
-    if (!request.equals(admittedByPhoneId.get(session.phoneId))
-        && !allowancesByPhoneId
-            .computeIfAbsent(session.phoneId, phoneId -> new TokenBucket())
-            .tryTake(nowUs, 1, 1.0 / REFILL_INTERVAL_S, BURST_COUNT)) {
-      downlink.sendMessage(
-          session.connectionId, new DownlinkMessage.CutReply(request.requestId(), RATE_LIMITED));
+    Admission admission = admissionsByPhoneId.get(session.phoneId);
+    if (admission == null
+        || !admission.request.equals(request)
+        || nowUs - admission.admittedAtUs > BATCH_TIMEOUT_US) {
+      if (!allowancesByPhoneId
+          .computeIfAbsent(session.phoneId, phoneId -> new TokenBucket())
+          .tryTake(nowUs, 1, 1.0 / REFILL_INTERVAL_S, BURST_COUNT)) {
+        sendReply(session.connectionId, request, RATE_LIMITED);
+        return;
+      }
+      admission = new Admission(request, nowUs);
+      admissionsByPhoneId.put(session.phoneId, admission);
+    }
+    if (admission.result != null) {
+      sendReply(session.connectionId, request, admission.result);
       return;
     }
-    admittedByPhoneId.put(session.phoneId, request);
     unsentCuts
         .computeIfAbsent(request.cut(), cut -> new LinkedHashMap<>())
-        .put(session.phoneId, new Waiter(session.connectionId, request.requestId()));
+        .put(session.phoneId, new Waiter(session.connectionId, admission));
     sendDueBatch(nowUs);
   }
 
@@ -102,9 +125,13 @@ public final class CutService {
     // A phone repeats an unconfirmed cut, which the next leader may save.
     if (waiters != null && result.status() != CutResult.Status.UNCONFIRMED) {
       for (Waiter waiter : waiters.values()) {
-        downlink.sendMessage(
-            waiter.connectionId, new DownlinkMessage.CutReply(waiter.requestId, result));
+        waiter.admission.result = result;
+        sendReply(waiter.connectionId, waiter.admission.request, result);
       }
     }
+  }
+
+  private void sendReply(int connectionId, UplinkMessage.CutRequest request, CutResult result) {
+    downlink.sendMessage(connectionId, new DownlinkMessage.CutReply(request.requestId(), result));
   }
 }
