@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.radio.SpareAirtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -59,6 +60,18 @@ class ClipPushTest {
 
     assertThat(late.fetchedClipIndexes).hasSize(SEGMENT_COUNT);
     assertThat(late.listUplink(UplinkMessage.ClipInterest.class)).isEmpty();
+  }
+
+  @Test
+  void shouldAskTheTowerForNothingThatThePushIsAboutToBring() {
+    origin.publishClip("goal", origin.uploadSegments(SEGMENT_COUNT));
+    members.subList(0, 4).forEach(phone -> phone.requestClip("goal"));
+    network.runFor(SECOND_US / 2);
+    network.repeatTask(SECOND_US / 20, () -> members.forEach(phone -> phone.receiveFromHead(new FrameBody.Beacon(false, 0, 0, new SpareAirtime(0, 400)))));
+
+    playClip("goal", members.subList(4, 12));
+
+    assertThat(members).allSatisfy(phone -> assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).isEmpty());
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capacityKbps the bitrate that the radio and the tower allow all video together
  * @param savedKbps the part of that which is reserved for saved video that phones request
+ * @param headroomKbps what would fit beyond the capacity and the load if needed frames filled every turn
  * @param airtimeDemand the bitrate of the top renditions over what the channel carries
  * @param towerDemand the same bitrate over what the tower can supply
  * @param redundancy the frames that all slots together need to carry per source symbol
@@ -26,6 +27,7 @@ public record Load(
     double kbps,
     double capacityKbps,
     double savedKbps,
+    double headroomKbps,
     double airtimeDemand,
     double towerDemand,
     double redundancy,
@@ -70,6 +72,7 @@ public record Load(
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
+        reader.readFloat32(),
         SpareAirtime.readFrom(reader));
   }
 
@@ -86,6 +89,7 @@ public record Load(
             .writeFloat32(kbps)
             .writeFloat32(capacityKbps)
             .writeFloat32(savedKbps)
+            .writeFloat32(headroomKbps)
             .writeFloat32(airtimeDemand)
             .writeFloat32(towerDemand)
             .writeFloat32(redundancy)

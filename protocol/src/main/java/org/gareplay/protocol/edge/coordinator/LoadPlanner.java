@@ -74,9 +74,10 @@ final class LoadPlanner {
             new SupplyPlanner.RadioLoad(kbps, topKbps, redundancy, neededShare, replayShare),
             towerKbps);
     int contentionPercent = supply.contentionPercent();
+    double fullKbps = Math.min(airtimeKbps / redundancy, towerKbps);
     // A full bowl carries only the pushed clip. Elsewhere, two clips share the air.
     double replayKbps =
-        (Math.min(airtimeKbps / redundancy, towerKbps) - kbps)
+        (fullKbps - kbps)
             / (REPLAY_SPEED * (contentionPercent == 0 && previous.hasSpatialReuse() ? 1 : 2));
     return new Load(
         live.allocations(),
@@ -84,6 +85,7 @@ final class LoadPlanner {
         live.kbps(),
         capacityKbps,
         replayShare * capacityKbps,
+        Math.max(0, fullKbps - Math.max(capacityKbps, kbps)),
         topKbps / Math.max(1, radioKbps / controller.slowStartShare()),
         topKbps / Math.max(1, towerKbps),
         delivery.measured()

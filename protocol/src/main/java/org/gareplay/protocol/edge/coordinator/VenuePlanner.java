@@ -236,6 +236,7 @@ final class VenuePlanner {
             0,
             0,
             0,
+            0,
             1,
             1,
             1,

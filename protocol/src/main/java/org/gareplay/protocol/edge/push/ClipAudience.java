@@ -10,14 +10,11 @@ record ClipAudience(ClipEntry clip, List<ViewerCount> counts) {
    * A grant is used for the group of pictures after the next, so the audience includes the requests
    * that this many seconds bring at the current rate.
    */
-  private static final int FORECAST_S = 3;
+  static final int FORECAST_S = 3;
 
-  /** Returns the phones that have requested the clip, and lack segment {@code index}. */
-  int countWaiting(int index) {
-    return counts.stream()
-        .filter(count -> count.containsIndex(index))
-        .mapToInt(ViewerCount::waitingCount)
-        .sum();
+  /** Returns the phones that have requested the clip itself. */
+  int countWaiting() {
+    return counts.stream().mapToInt(ViewerCount::waitingCount).sum();
   }
 
   /** Returns the phones that are expected to play anything from segment {@code index} on. */

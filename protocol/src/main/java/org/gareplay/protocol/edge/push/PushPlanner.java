@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.push;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,33 +17,25 @@ import org.gareplay.protocol.tower.PushBatch;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which clips one zone pushes, when, and in which renditions. See journal/clip-push.md. */
+/** Decides which clips one zone pushes, and at which bitrates. See journal/clip-push.md. */
 final class PushPlanner {
   /** Fewer phones are served from heads' caches or the tower, even where a push takes one copy. */
   private static final int MIN_VIEWER_COUNT = 3;
 
   /**
-   * Cameras yield only at their next key frames. Until then pushes borrow this share of the
-   * capacity, about half of the airtime that the budget keeps free.
+   * Lowest renditions without a grant may borrow this share of the headroom, because their viewers
+   * would otherwise load the air and the tower with requests.
    */
-  private static final double BORROWED_SHARE =
-      Double.parseDouble(System.getProperty("borrow", "0.12"));
+  private static final double BORROWED_HEADROOM_SHARE = 0.75;
+
+  /** They borrow at most this share of the capacity, which falls when live video is missed. */
+  private static final double MAX_BORROWED_SHARE = 0.5;
+
+  /** Until cameras have yielded, a faster pace or a better rendition may borrow this share of it. */
+  private static final double MAX_BOOST_SHARE = 0.12;
 
   /** The mean time until a camera's next key frame. */
   private static final double YIELD_US = 500.0 * StreamFormat.MAX_SEGMENT_MS;
-
-  /** The first batch is sent this many times faster than it plays, which fills phones' buffers. */
-  private static final double START_PACE = Double.parseDouble(System.getProperty("pace", "2"));
-
-  /** With this lead, a segment has about as long to arrive as a live one. More wastes airtime. */
-  private static final int LEAD_MS = Integer.getInteger("lead", 1500);
-
-  /** A later batch gains at most this share of its video as lead, which leaves optional frames. */
-  private static final double MAX_GAIN_SHARE =
-      Double.parseDouble(System.getProperty("gain", "0.3"));
-
-  /** At a slower pace, viewers would wait for over a quarter of the clip before it starts. */
-  private static final double MIN_PACE = 0.8;
 
   /** A batch is planned this early: the edges fetch its segments, and tell its viewers. */
   private static final long NOTICE_US = 300_000;
@@ -53,7 +46,7 @@ final class PushPlanner {
   private final long nowUs;
   private final ZoneSchedule zone;
 
-  /** From this many viewers on, a push takes fewer tower bytes than their direct downloads. */
+  /** The forecast from this many new viewers exceeds the copies that a push takes from the tower. */
   private final double minViewerCount;
 
   PushPlanner(long nowUs, ZoneSchedule zone) {
@@ -65,7 +58,7 @@ final class PushPlanner {
             zone.blocks().stream()
                 .filter(ZoneSchedule.Block::occupied)
                 .mapToDouble(zone::getSupplyShare)
-                .sum());
+                .sum() / (1 + ClipAudience.FORECAST_S));
   }
 
   /**
@@ -95,14 +88,7 @@ final class PushPlanner {
     }
     pushes.sort(Comparator.comparingInt(Push::audience).reversed());
     List<Push> kept = pushes.subList(0, Math.min(pushes.size(), Demand.MAX_CLIP_COUNT));
-    long activeCount = kept.stream().filter(push -> push.audience() > 0).count();
-    kept.replaceAll(
-        push -> {
-          ClipAudience audience = audiences.get(push.clipId());
-          return audience == null || push.audience() == 0
-              ? push
-              : advancePush(push, audience, 1.0 / activeCount, elapsedUs);
-        });
+    advancePushes(kept, audiences, elapsedUs);
     return kept;
   }
 
@@ -125,73 +111,64 @@ final class PushPlanner {
     return last != null && last.getEndUs() > nowUs ? push.audience() : 0;
   }
 
-  /** Adds the next batch if it is due. The push has {@code share} of what nothing else uses. */
-  private Push advancePush(Push push, ClipAudience audience, double share, long elapsedUs) {
+  /**
+   * Adds the batches that are due. By audience, each push first borrows what its lowest rendition
+   * lacks. All share the rest, and the spare capacity, in proportion to their audiences.
+   */
+  private void advancePushes(List<Push> pushes, Map<Integer, ClipAudience> audiences, long elapsedUs) {
     Load load = zone.load();
-    Grant grant = load.findClipGrant(push.clipId());
-    double spareKbps = share * load.getSpareKbps();
-    double allottedKbps = spareKbps + (grant == null ? 0 : grant.kbps());
-    double vacatedKbps =
-        push.vacatedKbps() == 0 && grant == null
-            ? spareKbps
-            : Math.min(
-                allottedKbps,
-                push.vacatedKbps()
-                    + (allottedKbps - push.vacatedKbps()) * Math.min(1, elapsedUs / YIELD_US));
-    PushBatch batch =
-        planBatch(
-            push,
-            audience,
-            allottedKbps,
-            vacatedKbps,
-            share * BORROWED_SHARE * load.capacityKbps());
-    Push updated = push.withVacatedKbps((int) Math.ceil(vacatedKbps));
-    return batch == null ? updated : updated.addBatch(batch, audience.clip().format().segmentMs());
+    double totalAudience = Math.max(1, pushes.stream().mapToDouble(Push::audience).sum());
+    pushes.replaceAll(push -> updateVacatedKbps(push, push.audience() / totalAudience, elapsedUs));
+    double poolKbps = Math.min(BORROWED_HEADROOM_SHARE * load.headroomKbps(), MAX_BORROWED_SHARE * Math.max(load.capacityKbps(), load.kbps()));
+    double[] loansKbps = new double[pushes.size()];
+    List<BatchPlanner> planners = new ArrayList<>();
+    for (Push push : pushes) {
+      ClipAudience audience = Objects.requireNonNull(audiences.get(push.clipId()));
+      BatchPlanner planner = new BatchPlanner(nowUs, push, audience.clip(), load.capacityKbps());
+      double loanKbps = isAwaited(push, audience) ? planner.computeLoanKbps(poolKbps) : 0;
+      loansKbps[planners.size()] = loanKbps;
+      poolKbps -= loanKbps;
+      planners.add(planner);
+    }
+    double boostKbps = Math.min(poolKbps, MAX_BOOST_SHARE * load.capacityKbps());
+    for (int position = 0; position < pushes.size(); position++) {
+      Push push = pushes.get(position);
+      ClipAudience audience = Objects.requireNonNull(audiences.get(push.clipId()));
+      PushBatch last = push.findLastBatch();
+      int index =
+          last != null && last.getEndUs() - nowUs > NOTICE_US ? -1 : findNextIndex(push, audience);
+      double share = push.audience() / totalAudience;
+      boolean awaited = isAwaited(push, audience);
+      double kbps = push.vacatedKbps() + loansKbps[position] + (awaited ? share * boostKbps : 0);
+      PushBatch batch =
+          index < 0
+              ? null
+              : planners.get(position).planBatch(index, awaited, kbps, getAllottedKbps(push, share));
+      if (batch != null) {
+        pushes.set(position, push.addBatch(batch, audience.clip().format().segmentMs()));
+      }
+    }
   }
 
-  private @Nullable PushBatch planBatch(
-      Push push,
-      ClipAudience audience,
-      double allottedKbps,
-      double vacatedKbps,
-      double borrowableKbps) {
-    PushBatch last = push.findLastBatch();
-    int index =
-        last != null && last.getEndUs() - nowUs > NOTICE_US ? -1 : findNextIndex(push, audience);
-    if (index < 0) {
-      return null;
-    }
-    ClipEntry clip = audience.clip();
-    StreamFormat format = Demand.addOverhead(clip.format());
-    int lowestKbps = format.renditionKbps().get(format.getRenditionCount() - 1);
-    boolean awaited = audience.countWaiting(index) >= minViewerCount / 2;
-    boolean starting = awaited && (last == null || last.getEndUs() < nowUs);
-    double kbps = vacatedKbps + (awaited ? borrowableKbps : 0);
-    // Only the start, and the lowest rendition, may exceed what the allocator has agreed to.
-    kbps = starting ? kbps : Math.min(kbps, Math.max(allottedKbps, lowestKbps));
-    int gopIndex = index % format.getSegmentsPerGop();
-    int rendition =
-        last != null && last.endIndex() == index && gopIndex > 0
-            ? last.rendition()
-            : format.findRenditionWithin(kbps / (starting ? START_PACE : 1));
-    double pace = kbps / format.renditionKbps().get(rendition);
-    if (kbps < MIN_PACE * lowestKbps) {
-      return null;
-    }
-    int count =
-        Math.min(
-            format.getSegmentsPerGop() - gopIndex,
-            StreamFormat.MAX_SEGMENT_MS / format.segmentMs());
-    if (!starting) {
-      double gainShare =
-          (double) (LEAD_MS + format.segmentMs() - push.leadMs()) / (count * format.segmentMs());
-      pace = Math.min(pace, 1 / (1 - Math.max(0, Math.min(MAX_GAIN_SHARE, gainShare))));
-    }
-    return new PushBatch(
-        index,
-        Math.min(clip.getSegmentCount(), index + count),
-        rendition,
-        last == null ? nowUs : Math.max(nowUs, last.getEndUs()),
-        (int) (1000 * format.segmentMs() / Math.max(MIN_PACE, pace)));
+  /** Returns false for an ended push, and for an angle that viewers have not selected yet. */
+  private boolean isAwaited(Push push, ClipAudience audience) {
+    return push.audience() > 0 && audience.countWaiting() >= minViewerCount / 2;
+  }
+
+  /** Returns the push's grant, and {@code share} of the spare capacity. */
+  private double getAllottedKbps(Push push, double share) {
+    Grant grant = zone.load().findClipGrant(push.clipId());
+    return share * zone.load().getSpareKbps() + (grant == null ? 0 : grant.kbps());
+  }
+
+  /** What is spare at the start is free at once; any rise follows the cameras' key frames. */
+  private Push updateVacatedKbps(Push push, double share, long elapsedUs) {
+    double allottedKbps = getAllottedKbps(push, share);
+    double gain =
+        push.vacatedKbps() == 0 && zone.load().findClipGrant(push.clipId()) == null
+            ? 1
+            : Math.min(1, elapsedUs / YIELD_US);
+    double kbps = push.vacatedKbps() + gain * (allottedKbps - push.vacatedKbps());
+    return push.withVacatedKbps((int) Math.ceil(Math.min(allottedKbps, kbps)));
   }
 }

@@ -81,7 +81,7 @@ final class ShareCutter {
   private static final double CLOSING_BURST_COUNT = 2;
 
   /** A viewer waits for each pushed segment, and loss does not average out over a few symbols. */
-  private static final double PUSH_MARGIN_COUNT = Integer.getInteger("margin", 2);
+  private static final double PUSH_MARGIN_COUNT = 2;
 
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 

@@ -54,7 +54,7 @@ public final class ClipPushes {
     Interest interest = interestsByClipId.get(clip.getAngleId());
     if (interest == null) {
       interest = new Interest();
-      interest.answerDueUs = nowUs + edge.getRoundTrip().getTimeoutUs();
+      interest.answerDueUs = getStripedUs(clip, firstIndex) == Times.NEVER_US ? nowUs + edge.getRoundTrip().getTimeoutUs() : Times.NEVER_US;
       interestsByClipId.put(clip.getAngleId(), interest);
     }
     interest.declaredAtUs = nowUs;

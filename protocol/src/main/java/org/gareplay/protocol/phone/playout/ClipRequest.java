@@ -21,13 +21,13 @@ final class ClipRequest {
   private static final long MAX_START_DELAY_US = 20_000_000;
 
   /** Most phones hold a pushed segment this long after the edge has striped it. */
-  private static final long ARRIVAL_US = Long.getLong("arrival", 350_000);
+  private static final long ARRIVAL_US = 350_000;
 
   /** After this time, few windows that span the segment are still to come. */
-  private static final long WINDOW_US = Long.getLong("window", 900_000);
+  private static final long WINDOW_US = 900_000;
 
   /** A top-up waits for a downloader slot, and takes a round trip. */
-  private static final long TOP_UP_US = Long.getLong("topup", 700_000);
+  private static final long TOP_UP_US = 700_000;
 
   /** A segment that its push would bring too late is requested this long before it plays. */
   private static final long FETCH_LEAD_US = 1000L * StreamFormat.MAX_SEGMENT_MS;
@@ -152,7 +152,7 @@ final class ClipRequest {
       return false;
     }
     if (pushes.isAwaitingNotice(clip)) {
-      return (index - deliveredCount) * clip.format().segmentMs() >= UNCONDITIONAL_MS;
+      return nowUs - heardAtUs < ARRIVAL_US || (index - deliveredCount) * clip.format().segmentMs() >= UNCONDITIONAL_MS;
     }
     long stripedUs = pushes.getStripedUs(clip, index);
     long playUs = startedAtUs + getOffsetUs(clip, index);

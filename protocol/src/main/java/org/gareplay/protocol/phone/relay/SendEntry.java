@@ -23,7 +23,7 @@ final class SendEntry {
    * A push yields this long, about the queue of a key frame. It would otherwise take all the delay
    * of an overloaded channel, and the controller would not see the overload.
    */
-  private static final long MAX_YIELD_US = Long.getLong("yield", 300_000);
+  private static final long MAX_YIELD_US = 300_000;
 
   final GenerationState generation;
   final Priority priority;
