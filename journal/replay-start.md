@@ -160,7 +160,7 @@ arena-replay's stalls fell from 0.036 to 0.001.
 
 **Tried for deletion.** Without the heads' reported queue, a 40 s clip still played without a stall, but collisions rose from 3 to
 7 %. Without it, the request's copies and the priority of gaps, goal-rush started after 804 ms, not 716. One seed does not outweigh the
-tables above, so all three stay. `ClipPopularity` is now the only way onto a full channel. Requests expire after 1.8 s, not 3, so that a
+tables above, so all three stay. `ClipPopularity` was then the only way onto a full channel; [the push](clip-push.md) has replaced it. Requests expire after 1.8 s, not 3, so that a
 cancelled clip does not delay the next.
 
 **A replay interferes with itself.** At 80 MHz live video leaves a third of the turns idle. A 4 Mbit/s clip fills them, and the needed

@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.radio.SpareAirtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
@@ -8,6 +7,8 @@ import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RateStep;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -67,11 +68,35 @@ class ClipPushTest {
     origin.publishClip("goal", origin.uploadSegments(SEGMENT_COUNT));
     members.subList(0, 4).forEach(phone -> phone.requestClip("goal"));
     network.runFor(SECOND_US / 2);
-    network.repeatTask(SECOND_US / 20, () -> members.forEach(phone -> phone.receiveFromHead(new FrameBody.Beacon(false, 0, 0, new SpareAirtime(0, 400)))));
+    network.repeatTask(
+        SECOND_US / 20,
+        () ->
+            members.forEach(
+                phone ->
+                    phone.receiveFromHead(
+                        new FrameBody.Beacon(false, 0, 0, new SpareAirtime(0, 400)))));
 
     playClip("goal", members.subList(4, 12));
 
-    assertThat(members).allSatisfy(phone -> assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).isEmpty());
+    assertThat(members)
+        .allSatisfy(
+            phone -> assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).isEmpty());
+  }
+
+  @Test
+  void shouldFetchAClipWhileAFrameOfAPushIsReplayed() {
+    List<TestSegment> segments = origin.uploadSegments(SEGMENT_COUNT);
+    origin.publishClip("goal", segments);
+    TestPhone viewer = members.get(0);
+    FrameBody.Data data = segments.get(0).encodeSymbols(1, 0).get(0);
+    FrameBody.Data replayed =
+        new FrameBody.Data(
+            data.generationId(), data.bytes(), data.offset(), data.length(), RateStep.PLANNED);
+    viewer.receiveRecord(segments.get(0).record());
+    viewer.receiveFromHead(new FrameBody.Beacon(true, 0, 0, new SpareAirtime(100, 0xffff)));
+    network.repeatTask(SECOND_US / 10, () -> viewer.receiveFromHead(replayed));
+
+    playClip("goal", List.of(viewer));
   }
 
   @Test

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capacityKbps the bitrate that the radio and the tower allow all video together
  * @param savedKbps the part of that which is reserved for saved video that phones request
- * @param headroomKbps what would fit beyond the capacity and the load if needed frames filled every turn
+ * @param headroomKbps what would fit beyond the capacity and the load if needed frames filled every
+ *     turn
  * @param airtimeDemand the bitrate of the top renditions over what the channel carries
  * @param towerDemand the same bitrate over what the tower can supply
  * @param redundancy the frames that all slots together need to carry per source symbol

@@ -45,7 +45,9 @@ final class BatchPlanner {
     lowestKbps = format.renditionKbps().get(format.getRenditionCount() - 1);
   }
 
-  /** Returns what the lowest rendition needs of {@code poolKbps}, or 0 if all of it is too little. */
+  /**
+   * Returns what the lowest rendition needs of {@code poolKbps}, or 0 if all of it is too little.
+   */
   double computeLoanKbps(double poolKbps) {
     return push.vacatedKbps() + poolKbps < MIN_PACE * lowestKbps
         ? 0
@@ -59,7 +61,8 @@ final class BatchPlanner {
    * @param availableKbps the bitrate that is free now, with what the push may borrow
    * @param allottedKbps the bitrate that it may keep
    */
-  @Nullable PushBatch planBatch(int index, boolean awaited, double availableKbps, double allottedKbps) {
+  @Nullable PushBatch planBatch(
+      int index, boolean awaited, double availableKbps, double allottedKbps) {
     if (availableKbps < MIN_PACE * lowestKbps) {
       return null;
     }

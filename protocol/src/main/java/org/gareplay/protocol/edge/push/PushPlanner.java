@@ -1,21 +1,19 @@
 package org.gareplay.protocol.edge.push;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.coordinator.Demand;
 import org.gareplay.protocol.edge.coordinator.Grant;
 import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
-import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.tower.PushBatch;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.jspecify.annotations.Nullable;
 
 /** Decides which clips one zone pushes, and at which bitrates. See journal/clip-push.md. */
 final class PushPlanner {
@@ -31,7 +29,9 @@ final class PushPlanner {
   /** They borrow at most this share of the capacity, which falls when live video is missed. */
   private static final double MAX_BORROWED_SHARE = 0.5;
 
-  /** Until cameras have yielded, a faster pace or a better rendition may borrow this share of it. */
+  /**
+   * Until cameras have yielded, a faster pace or a better rendition may borrow this share of it.
+   */
   private static final double MAX_BOOST_SHARE = 0.12;
 
   /** The mean time until a camera's next key frame. */
@@ -46,7 +46,9 @@ final class PushPlanner {
   private final long nowUs;
   private final ZoneSchedule zone;
 
-  /** The forecast from this many new viewers exceeds the copies that a push takes from the tower. */
+  /**
+   * The forecast from this many new viewers exceeds the copies that a push takes from the tower.
+   */
   private final double minViewerCount;
 
   PushPlanner(long nowUs, ZoneSchedule zone) {
@@ -56,9 +58,10 @@ final class PushPlanner {
         Math.max(
             MIN_VIEWER_COUNT,
             zone.blocks().stream()
-                .filter(ZoneSchedule.Block::occupied)
-                .mapToDouble(zone::getSupplyShare)
-                .sum() / (1 + ClipAudience.FORECAST_S));
+                    .filter(ZoneSchedule.Block::occupied)
+                    .mapToDouble(zone::getSupplyShare)
+                    .sum()
+                / (1 + ClipAudience.FORECAST_S));
   }
 
   /**
@@ -115,11 +118,15 @@ final class PushPlanner {
    * Adds the batches that are due. By audience, each push first borrows what its lowest rendition
    * lacks. All share the rest, and the spare capacity, in proportion to their audiences.
    */
-  private void advancePushes(List<Push> pushes, Map<Integer, ClipAudience> audiences, long elapsedUs) {
+  private void advancePushes(
+      List<Push> pushes, Map<Integer, ClipAudience> audiences, long elapsedUs) {
     Load load = zone.load();
     double totalAudience = Math.max(1, pushes.stream().mapToDouble(Push::audience).sum());
     pushes.replaceAll(push -> updateVacatedKbps(push, push.audience() / totalAudience, elapsedUs));
-    double poolKbps = Math.min(BORROWED_HEADROOM_SHARE * load.headroomKbps(), MAX_BORROWED_SHARE * Math.max(load.capacityKbps(), load.kbps()));
+    double poolKbps =
+        Math.min(
+            BORROWED_HEADROOM_SHARE * load.headroomKbps(),
+            MAX_BORROWED_SHARE * Math.max(load.capacityKbps(), load.kbps()));
     double[] loansKbps = new double[pushes.size()];
     List<BatchPlanner> planners = new ArrayList<>();
     for (Push push : pushes) {
@@ -143,7 +150,9 @@ final class PushPlanner {
       PushBatch batch =
           index < 0
               ? null
-              : planners.get(position).planBatch(index, awaited, kbps, getAllottedKbps(push, share));
+              : planners
+                  .get(position)
+                  .planBatch(index, awaited, kbps, getAllottedKbps(push, share));
       if (batch != null) {
         pushes.set(position, push.addBatch(batch, audience.clip().format().segmentMs()));
       }

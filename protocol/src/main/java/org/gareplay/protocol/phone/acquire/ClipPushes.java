@@ -54,7 +54,10 @@ public final class ClipPushes {
     Interest interest = interestsByClipId.get(clip.getAngleId());
     if (interest == null) {
       interest = new Interest();
-      interest.answerDueUs = getStripedUs(clip, firstIndex) == Times.NEVER_US ? nowUs + edge.getRoundTrip().getTimeoutUs() : Times.NEVER_US;
+      interest.answerDueUs =
+          getStripedUs(clip, firstIndex) == Times.NEVER_US
+              ? nowUs + edge.getRoundTrip().getTimeoutUs()
+              : Times.NEVER_US;
       interestsByClipId.put(clip.getAngleId(), interest);
     }
     interest.declaredAtUs = nowUs;

@@ -32,6 +32,9 @@ final class ClipRequest {
   /** A segment that its push would bring too late is requested this long before it plays. */
   private static final long FETCH_LEAD_US = 1000L * StreamFormat.MAX_SEGMENT_MS;
 
+  /** Heads drop a stripe of this age. Frames can be forged, so they extend no wait beyond it. */
+  private static final long MAX_QUEUE_US = 1250L * StreamFormat.MAX_SEGMENT_MS;
+
   /** This much video is requested before the edge has said whether it pushes the clip. */
   private static final int UNCONDITIONAL_MS = 1000;
 
@@ -152,14 +155,18 @@ final class ClipRequest {
       return false;
     }
     if (pushes.isAwaitingNotice(clip)) {
-      return nowUs - heardAtUs < ARRIVAL_US || (index - deliveredCount) * clip.format().segmentMs() >= UNCONDITIONAL_MS;
+      return nowUs - heardAtUs < ARRIVAL_US
+          || (index - deliveredCount) * clip.format().segmentMs() >= UNCONDITIONAL_MS;
     }
     long stripedUs = pushes.getStripedUs(clip, index);
     long playUs = startedAtUs + getOffsetUs(clip, index);
     if (hasStarted() && stripedUs > playUs + WINDOW_US && playUs - nowUs < FETCH_LEAD_US) {
       return false; // This phone is ahead of the push.
     }
-    if (segment != null && !segment.isMostlyHeld() && nowUs - heardAtUs < ARRIVAL_US) {
+    if (segment != null
+        && !segment.isMostlyHeld()
+        && nowUs - heardAtUs < ARRIVAL_US
+        && nowUs < stripedUs + MAX_QUEUE_US) {
       return true; // It waits at the heads, so all viewers would ask for all of it.
     }
     // A missing manifest also blocks the windows that span its segment.

@@ -20,10 +20,10 @@ final class SendEntry {
   }
 
   /**
-   * A push yields this long, about the queue of a key frame. It would otherwise take all the delay
-   * of an overloaded channel, and the controller would not see the overload.
+   * A push yields this long, about half of its lead. It would otherwise take all the delay of an
+   * overloaded channel, and the controller would not see the overload.
    */
-  private static final long MAX_YIELD_US = 300_000;
+  private static final long MAX_YIELD_US = 700_000;
 
   final GenerationState generation;
   final Priority priority;

@@ -114,7 +114,14 @@ class PushPlannerTest {
   private void addViewers(int clipId, int firstIndex, int count) {
     ClipEntry clip =
         new ClipEntry(
-            1, clipId, "clip", "", false, 20_000, FORMAT, clipId,
+            1,
+            clipId,
+            "clip",
+            "",
+            false,
+            20_000,
+            FORMAT,
+            clipId,
             List.of(new ClipEntry.Run(0, SEGMENT_COUNT)));
     audiences
         .computeIfAbsent(clipId, unused -> new ClipAudience(clip, new ArrayList<>()))
@@ -125,12 +132,28 @@ class PushPlannerTest {
   private void runFor(long durationUs) {
     Load load =
         new Load(
-            List.of(), grants, capacityKbps, capacityKbps, 0, headroomKbps, 1, 0.1, 2, 1, 1, 0,
+            List.of(),
+            grants,
+            capacityKbps,
+            capacityKbps,
+            0,
+            headroomKbps,
+            1,
+            0.1,
+            2,
+            1,
+            1,
+            0,
             SpareAirtime.UNLIMITED);
     ZoneSchedule zone =
         new ZoneSchedule(
-            measured.plan(), 0, measured.probeInterval(), measured.blocks(), measured.delivery(),
-            measured.controller(), load);
+            measured.plan(),
+            0,
+            measured.probeInterval(),
+            measured.blocks(),
+            measured.delivery(),
+            measured.controller(),
+            load);
     for (long endUs = nowUs + durationUs; nowUs < endUs; nowUs += TICK_US) {
       pushes = new PushPlanner(nowUs, zone).planPushes(TICK_US, pushes, audiences);
       for (Push push : pushes) {

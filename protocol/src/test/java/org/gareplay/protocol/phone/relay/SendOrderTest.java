@@ -124,14 +124,14 @@ class SendOrderTest {
 
   /** The push is long enough to be still queued after {@code waitMs}. */
   @ParameterizedTest
-  @CsvSource({"100, true", "400, false"})
+  @CsvSource({"400, true", "800, false"})
   void shouldLetPushYieldToLiveVideoOnlyBriefly(int waitMs, boolean expectedYield) {
     TestSegment pushed = network.origin.uploadSegments(1).get(0);
     long pushedId = pushed.getGeneration(1).id();
     head.receiveSegment(pushed, 0);
     head.receiveTowerMessage(
         0,
-        new DownlinkMessage.Stripe(pushedId, network.getNowUs(), true, true, false, 1500, List.of())
+        new DownlinkMessage.Stripe(pushedId, network.getNowUs(), true, true, false, 2500, List.of())
             .toBytes());
     network.runFor(1000L * waitMs);
     head.clearTraffic();

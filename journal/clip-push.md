@@ -1,0 +1,71 @@
+# A popular replay is pushed once
+
+## Problem
+
+On `goal-stand.json`, clips played at 0.45 Mbit/s, and uploads started after up to 7 s. An upload got only the turns that live video left, in self-contained generations with their own margins.
+Live video yielded by the number of waiting phones, and so too late and for too long. A cut whose key-frame segment had been missed fetched that whole group in another rendition.
+
+The roofline for the start is the request, a round trip through the edge and a head, and one second of buffer sent faster than real time: about 0.6 s. That for the bitrate is the allocator's grant.
+
+Figures are single runs with `--payload count`, as motion share, start p95 in ms and stall share. The *small stand* is `goal-stand.json` with 225 phones in six blocks. Its variants have seven Zipf-popular uploads (*Zipf*),
+or popular cuts of a camera that nobody watched and of evicted video (*unwatched*). *Long* is `ScenarioTargetTest.longClip` for 20 s. *Family N* is `campaign --family goal`, shortened. The allocator and the supply changed between the rows, and within some of them.
+
+## Cuts
+
+The rendition follows what the whole group holds, a gap need only be fillable by its play time, and on a busy channel the edge fills it without a radio request.
+
+| | Before | After |
+|---|---|---|
+| Small stand | 0.981, 1,189, 0.005 | 0.987, 560, 0.005 |
+| Three cuts only | 0.972, 1,486, 0.004 | 0.986, 497, 0 |
+
+## Design of the push
+
+| Question | Option | Result |
+|---|---|---|
+| What starts it? | Publication, on a schedule that phones derive | Not built. It spends airtime on clips that nobody wants, and cannot stop or repeat. |
+| | Counts in the blocks' reports | Not built: two coordinator intervals, 0.3 s of a budget of 2. |
+| | **Own messages between edges, sent at once** | The first batch is planned 80 to 150 ms after the publication if phones wait. |
+| How does live video yield first? | Wait for the cameras' key frames | Not built: up to 2 s. |
+| | **Start on loan in a low rendition, and climb** | The first 2 s of an upload on a full channel play at 0.4 to 0.8 Mbit/s, also for later viewers. |
+| How does a phone know the pace? | Measure it | That rule needs safety factors of 1.35 to 1.8, and remains for requested clips. |
+| | **The edge announces each batch** | One message per viewer and group of pictures. |
+
+Commit 1a814796 has the first design, and selects its variants by system properties.
+
+| Step | Before | After |
+|---|---|---|
+| The whole push against requests, Zipf | 0.990, 3,953, 0.118; clips at 1.06 Mbit/s; tower peak 73 | 0.998, 1,036, 0; 1.97; 37 |
+| The same, family 9 | 0.983, 4,315, 0.058 | 0.992, 1,829, 0.138, with the steps below |
+| Pushed frames count as saved video when phones judge whether the channel is roomy, long | Stalls 0.89 and 0.16 | 0.04 and 0.11 |
+| Lowest renditions borrow the headroom by audience, family 2 | 0.997, 3,204, 0.176 | 0.9996, 1,095, 0.002 |
+| The same, family 9 | 0.985, 2,828, 0.149 | 0.976, 1,679, 0.026 |
+
+| A push yields to live video for | Small stand | Zipf | Unwatched |
+|---|---|---|---|
+| 0 ms | 0.991, 245, 0.009 | 0.995, 1,311, 0.004 | 0.988, 755, 0.083 |
+| 300 ms | 0.997, 487, 0.005 | 0.998, 1,036, 0 | 0.997, 733, 0.013 |
+| Ever, with three other changes missing | 0.995, 917, 0.005 | 0.997, 1,934, 0.017 | 0.995, 825, 0.217; tower peak 92 |
+
+With larger loans, 700 ms gave a motion share of 0.997 against 0.992 on Zipf, and 0.970 against 0.976 on family 9, where an edge crashes. It is kept.
+
+## What failed
+
+- **Sending as fast as the spare capacity allows.** That capacity is a prediction. At twice real time the long clip's zone fell from 11.9 to 6.6 Mbit/s, below what the clip needs. The lead now stops at 1.5 s and a segment.
+- **Treating pushed frames as live ones everywhere.** Phones saw no replay on the air, took the channel for roomy, and asked members. Their frames halved the heads' delivery for half a second.
+- **Strict priority for live video.** A push then takes all the delay of an overload, about four times what all streams would share, and the controller sees no miss.
+- **Asking the tower for whatever is overdue.** A queue at the heads makes it overdue for all viewers at once: 54 MB of direct downloads on 225 phones. They now wait while its frames keep arriving.
+  That wait at first had no bound, so one replayed frame blocked a clip for good. Reading found it, not a run.
+- **A floor for every running push.** Stalls fell from 0.40 to 0.08 on family 9, but on family 3 small audiences displaced the large one: clips 1.10 to 0.50 Mbit/s, live 1.99 to 1.55.
+- **Lending all the headroom for better renditions.** It is a third of the capacity on a small stand, and a clip rose before the cameras had fallen. That loan is now 12 %.
+- **A cut's top rendition counted as recovery,** and so took slots that are reserved for it. Requests now say that they are for a clip.
+
+Not built: repair of one phone's gap by its own heads, through the edge. A cluster has a tenth of the air, so 60 symbols would take 2 s of its spare turns.
+
+## Cost, and what remains
+
+- A zone has one pass of a clip at a time. Phones that lack its start during a long push use requests.
+- A push does not go back. When an edge crashes, all viewers lack part of the same segments, and most stall once (0.71 with three overlapping uploads).
+- Viewers time their requests from the scenario's `at_s`, but the origin publishes an upload 0.2 to 4 s later. The scored start includes that.
+- The push of a moment's other angles has only unit tests, because scenarios have no moments.
+- Requests remain for rare clips, phones without a tower link and recovery. So does live video's yield to them, now only to recovery and to clips that are late.
