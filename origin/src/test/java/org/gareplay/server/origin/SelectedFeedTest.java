@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -61,6 +62,22 @@ class SelectedFeedTest extends ShortSegmentFixture {
         .hasSizeGreaterThanOrEqualTo(15)
         .flatMap(Manifest::generations)
         .isSubsetOf(cluster.edge.generationTimesUs.keySet());
+  }
+
+  @Test
+  void shouldPassTheBroadcastsOfOneCoordinatorButNotThoseOfHundreds() {
+    byte[] schedule = new byte[1 << 16];
+    for (int round = 0; round < 20; round++) {
+      cluster.feed.sendToEdges(EdgeHost.ALL_EDGES, schedule);
+      cluster.advanceMs(200);
+    }
+    assertThat(cluster.edge.edgeMessages).hasSize(20);
+
+    for (int edge = 0; edge < 200; edge++) {
+      cluster.feed.sendToEdges(EdgeHost.ALL_EDGES, schedule);
+    }
+    cluster.advanceMs(200);
+    assertThat(cluster.edge.edgeMessages).hasSize(22);
   }
 
   private List<SegmentId> listPushedSegments() {

@@ -14,8 +14,10 @@ class DeferredSymbolsTest {
   void shouldEncodeEachSymbolOnceAndOnlyWhenItsStripeIsWritten() {
     List<byte[]> symbols =
         new DeferredSymbols(IntStream.of(1, 2, 3).mapToObj(this::createSymbol).toList());
-    DownlinkMessage.Stripe stripe = new DownlinkMessage.Stripe(7, 8, true, 2, symbols.subList(1, 3));
-    byte[] expected = new DownlinkMessage.Stripe(7, 8, true, 2, List.of(new byte[2], new byte[3])).toBytes();
+    DownlinkMessage.Stripe stripe =
+        new DownlinkMessage.Stripe(7, 8, true, 2, symbols.subList(1, 3));
+    byte[] expected =
+        new DownlinkMessage.Stripe(7, 8, true, 2, List.of(new byte[2], new byte[3])).toBytes();
 
     assertThat(stripe.getSizeBytes()).isEqualTo(expected.length);
     assertThat(encodedLengths).isEmpty();

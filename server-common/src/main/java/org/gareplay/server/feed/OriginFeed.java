@@ -271,8 +271,11 @@ public final class OriginFeed {
     selectMatch(nowUs, message.matchId());
     if (message.requiredPosition() > position) {
       // After a gap the edge may lack the key or the directory for these records.
+      boolean requested = position < requiredPosition;
       requiredPosition = Math.max(requiredPosition, message.position());
-      sendSubscription(nowUs, replicaId);
+      if (!requested) {
+        sendSubscription(nowUs, replicaId);
+      }
       return;
     }
     position = Math.max(position, message.position());

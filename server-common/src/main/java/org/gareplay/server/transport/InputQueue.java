@@ -15,15 +15,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * journal/crowd-load.md.
  */
 final class InputQueue implements Executor {
-  /** About 1 ms of messages. */
-  private static final int BATCH_SIZE = 128;
+  /** About 1 ms of phones' messages. */
+  private static final int DEFAULT_BATCH_SIZE = 128;
 
   private final EventLoop loop;
+  private final int batchSize;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean batchPending = new AtomicBoolean();
 
   InputQueue(EventLoop loop) {
+    this(loop, DEFAULT_BATCH_SIZE);
+  }
+
+  InputQueue(EventLoop loop, int batchSize) {
     this.loop = loop;
+    this.batchSize = batchSize;
   }
 
   @Override
@@ -42,7 +48,7 @@ final class InputQueue implements Executor {
   private void runBatch() {
     try {
       Runnable task;
-      for (int count = 0; count < BATCH_SIZE && (task = tasks.poll()) != null; count++) {
+      for (int count = 0; count < batchSize && (task = tasks.poll()) != null; count++) {
         task.run();
       }
     } finally {

@@ -28,6 +28,9 @@ public final class MessageServer implements AutoCloseable {
    */
   private static final int MAX_WORKER_COUNT = 8;
 
+  /** What 200 edges send while the loop reads a round of backlog from every publisher. */
+  private static final int EDGE_BATCH_SIZE = 2048;
+
   private final Map<Role, String> tokens = new EnumMap<>(Role.class);
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
   private final MessageHandler handler;
@@ -47,7 +50,7 @@ public final class MessageServer implements AutoCloseable {
     }
     this.handler = handler;
     this.loop = loop;
-    edgeInputs = new InputQueue(loop);
+    edgeInputs = new InputQueue(loop, EDGE_BATCH_SIZE);
     batcher = new MessageBatcher(loop);
     edgeWorkers =
         EventLoops.createGroup(

@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.FeedSelection;
+import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.SegmentId;
@@ -43,6 +44,23 @@ public final class FeedService {
 
   /** A block that gains a viewer relays the video of this period. */
   private static final long BACKLOG_US = 1000L * StreamFormat.MAX_SEGMENT_MS;
+
+  /**
+   * A late leader makes all edges ask for replays, which must not delay it further. These bytes
+   * take about a tenth of its thread, and a second's worth covers a change of leader with 200
+   * edges.
+   */
+  private static final long REPLAY_BYTES_PER_US = 50;
+
+  private static final long REPLAY_BURST_US = 1_000_000;
+
+  /**
+   * One coordinator broadcasts at most 64 kB five times a second. When its messages are late, every
+   * edge takes over, and their schedules would keep all messages late.
+   */
+  private static final double BROADCAST_BYTES_PER_SECOND = 400_000;
+
+  private static final double BROADCAST_BURST_BYTES = 2 << 16;
 
   private static final int MAX_CACHED_BYTES = 32 << 20;
 
@@ -102,6 +120,8 @@ public final class FeedService {
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
+  private final TokenBucket broadcastAllowance = new TokenBucket();
+  private long replayBudgetUsedUntilUs = Long.MIN_VALUE;
   private int cachedBytes;
   private @Nullable SignedRecord cachedDirectory;
   private int lastRecordIndex;
@@ -206,7 +226,14 @@ public final class FeedService {
   }
 
   public void onEdgeMessage(OriginMessage.EdgeMessage message) {
-    clients.sendMessage(listSubscribers(message.edgeId()), message);
+    if (message.edgeId() != EdgeHost.ALL_EDGES
+        || broadcastAllowance.tryTake(
+            context.getNowUs(),
+            message.payload().length,
+            BROADCAST_BYTES_PER_SECOND,
+            BROADCAST_BURST_BYTES)) {
+      clients.sendMessage(listSubscribers(message.edgeId()), message);
+    }
   }
 
   /** {@code lagging} is whether this replica has been without a majority for seconds. */
@@ -288,11 +315,15 @@ public final class FeedService {
     List<Integer> knownState = List.of(knownPosition, knownSequence);
     if (knownPosition >= getPosition()
         || (sameMatch && !subscription.replayRequested())
+        || context.getNowUs() < replayBudgetUsedUntilUs
         || (knownState.equals(subscriber.replayedState)
             && context.getNowUs() < subscriber.replayExpiryUs)) {
       return;
     }
     byte[] replay = replays.createReplay(knownPosition, knownSequence, getPosition()).toBytes();
+    replayBudgetUsedUntilUs =
+        Math.max(replayBudgetUsedUntilUs, context.getNowUs() - REPLAY_BURST_US)
+            + replay.length / REPLAY_BYTES_PER_US;
     subscriber.replayedState = knownState;
     subscriber.replayExpiryUs = context.getNowUs() + REPLAY_TIMEOUT_US + replay.length;
     clients.sendBytes(List.of(client), replay);

@@ -2,6 +2,7 @@ package org.gareplay.server.origin.service;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,12 +10,14 @@ import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SegmentIndex;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what an edge has missed. No answer takes long, because live video waits meanwhile. */
 final class ReplayBuilder {
@@ -26,6 +29,12 @@ final class ReplayBuilder {
 
   /** All edges ask for the same entries, so each is signed only once per key. */
   private final Map<Integer, SignedRecord> clipEntriesBySequence = new HashMap<>();
+
+  /** All edges also ask for the same manifests, and each segment's would be a read of the log. */
+  private final Map<SegmentId, List<SignedRecord>> manifestsBySegment = new LinkedHashMap<>();
+
+  /** A new directory may have retired the key of the cached manifests, or restored a backup. */
+  private @Nullable SignedRecord cachedDirectory;
 
   ReplayBuilder(MatchState state, MatchTimeService time) {
     this.state = state;
@@ -100,10 +109,28 @@ final class ReplayBuilder {
         if (index.getLogIndex(segmentIndex) > knownPosition
             && state.hasKnownDeadline(segment)
             && (segmentIndex == count - 1 || state.getDeadlineMs(segment) >= oldestDeadlineMs)) {
-          records.addAll(state.signManifests(segment));
+          records.addAll(loadManifests(segment));
         }
       }
     }
     return records;
+  }
+
+  private List<SignedRecord> loadManifests(SegmentId segment) {
+    if (cachedDirectory != state.getDirectoryRecord()) {
+      cachedDirectory = state.getDirectoryRecord();
+      manifestsBySegment.clear();
+    }
+    List<SignedRecord> manifests = manifestsBySegment.get(segment);
+    if (manifests == null
+        || ((Manifest) manifests.get(0).getBody()).deadlineMs() != state.getDeadlineMs(segment)) {
+      manifests = state.signManifests(segment);
+      manifestsBySegment.put(segment, manifests);
+      if (manifestsBySegment.size()
+          > Directory.MAX_STREAM_COUNT * MatchState.MAX_REPLAY_SEGMENT_COUNT) {
+        manifestsBySegment.remove(manifestsBySegment.keySet().iterator().next());
+      }
+    }
+    return manifests;
   }
 }
