@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,11 @@ final class EdgeLink {
     flushOutbox();
   }
 
-  boolean isConnecting() {
-    return channel != null && channel.isActive() && !messageReceived;
+  ConnectionState getState() {
+    if (channel == null || !channel.isActive()) {
+      return ConnectionState.CLOSED;
+    }
+    return messageReceived ? ConnectionState.ESTABLISHED : ConnectionState.ACCEPTED;
   }
 
   private void flushOutbox() {

@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.benchmarks.crowd.Event.Kind;
 import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.clock.LocalTimer;
@@ -236,9 +237,9 @@ final class LightPhone implements PhoneHost {
   }
 
   @Override
-  public boolean isConnecting(int edgeId) {
+  public ConnectionState getConnectionState(int edgeId) {
     EdgeLink link = linksByEdgeId.get(edgeId);
-    return link != null && link.isConnecting();
+    return link == null ? ConnectionState.CLOSED : link.getState();
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocketFactory;
 import org.gareplay.client.TowerNetwork;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,8 +82,11 @@ final class EdgeConnection implements AutoCloseable {
     return responsePending && System.nanoTime() - responsePendingSinceNs > RESPONSE_TIMEOUT_NS;
   }
 
-  boolean isConnecting() {
-    return tcpSocket.isConnected() && !closed && !messageReceived;
+  ConnectionState getState() {
+    if (closed || !tcpSocket.isConnected()) {
+      return ConnectionState.CLOSED;
+    }
+    return messageReceived ? ConnectionState.ESTABLISHED : ConnectionState.ACCEPTED;
   }
 
   boolean isClosed() {

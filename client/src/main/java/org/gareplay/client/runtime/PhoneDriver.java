@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.radio.EncodedFrame;
@@ -331,8 +332,8 @@ public final class PhoneDriver implements AutoCloseable {
     }
 
     @Override
-    public boolean isConnecting(int edgeId) {
-      return device.tower().isConnecting(edgeId);
+    public ConnectionState getConnectionState(int edgeId) {
+      return device.tower().getConnectionState(edgeId);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLSocketFactory;
 import org.gareplay.client.TowerNetwork;
+import org.gareplay.protocol.phone.ConnectionState;
 
 /** A {@link TowerLink} with one on-demand TCP connection per edge, with TLS off loopback. */
 public final class TcpTowerLink implements TowerLink {
@@ -58,9 +59,9 @@ public final class TcpTowerLink implements TowerLink {
   }
 
   @Override
-  public synchronized boolean isConnecting(int edgeId) {
+  public synchronized ConnectionState getConnectionState(int edgeId) {
     EdgeConnection connection = connections.get(edgeId);
-    return connection != null && connection.isConnecting();
+    return connection == null ? ConnectionState.CLOSED : connection.getState();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.gareplay.client.runtime;
 
+import org.gareplay.protocol.phone.ConnectionState;
+
 /** A phone's connections to the edges. Messages arrive in order or are lost silently. */
 public interface TowerLink extends AutoCloseable {
   /** Accepts messages from edges on the link's threads. */
@@ -13,9 +15,9 @@ public interface TowerLink extends AutoCloseable {
   /** Queues a message without blocking, and connects to the edge if necessary. */
   void sendMessage(int edgeId, byte[] message);
 
-  /** Returns whether an edge's host has accepted a connection, on which no message has arrived. */
-  default boolean isConnecting(int edgeId) {
-    return false;
+  /** A link that needs no handshakes is always established. */
+  default ConnectionState getConnectionState(int edgeId) {
+    return ConnectionState.ESTABLISHED;
   }
 
   @Override

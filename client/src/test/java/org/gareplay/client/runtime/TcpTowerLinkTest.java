@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLSocketFactory;
 import org.gareplay.client.TowerNetwork;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,12 +48,12 @@ class TcpTowerLinkTest {
   void messagesHaveALengthPrefixInBothDirections() throws Exception {
     try (Socket socket = sendUntilConnected()) {
       assertThat(socket.getInputStream().readNBytes(6)).containsExactly(0, 0, 0, 2, 7, 8);
-      assertThat(link.isConnecting(0)).isTrue();
+      assertThat(link.getConnectionState(0)).isEqualTo(ConnectionState.ACCEPTED);
       socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 9, 0, 0, 0, 0});
 
       assertThat(received.take()).containsExactly(9);
       assertThat(received.take()).isEmpty();
-      assertThat(link.isConnecting(0)).isFalse();
+      assertThat(link.getConnectionState(0)).isEqualTo(ConnectionState.ESTABLISHED);
     }
   }
 

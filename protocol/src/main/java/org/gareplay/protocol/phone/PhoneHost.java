@@ -22,9 +22,9 @@ public interface PhoneHost {
    */
   void sendToEdge(int edgeId, byte[] message);
 
-  /** Returns whether an edge's host has accepted a connection, on which no message has arrived. */
-  default boolean isConnecting(int edgeId) {
-    return false;
+  /** A link that needs no handshakes is always established. */
+  default ConnectionState getConnectionState(int edgeId) {
+    return ConnectionState.ESTABLISHED;
   }
 
   /** Returns the remaining charge, from 0 to 1. */

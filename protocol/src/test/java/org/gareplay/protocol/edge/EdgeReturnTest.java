@@ -100,6 +100,19 @@ class EdgeReturnTest {
   }
 
   @Test
+  void shouldNotCountASlowHandshakeAsTheLinksRoundTrip() {
+    preferred.connectDelayUs = 3 * SECOND_US;
+    TestPhone member = network.addMember();
+    runSeconds(8);
+    preferred.running = false;
+    member.clearTraffic();
+    network.runUntil(() -> !member.listUplink(UplinkMessage.Status.class).isEmpty(), 10 * SECOND_US);
+    network.runFor(SECOND_US * 7 / 10);
+
+    assertThat(member.listUplink(UplinkMessage.Leave.class)).hasSize(1);
+  }
+
+  @Test
   void shouldMoveHeadsAtOnceFromEdgeThatHangsAfterRestart() {
     List<Integer> headIds = preferred.listHeadIds();
     preferred.restartNode();

@@ -12,6 +12,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.node.Edge;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.FanCut;
@@ -111,12 +112,14 @@ public final class TestEdge implements EdgeHost {
     }
   }
 
-  /** Returns whether a handshake, or the first answer after it, is under way. */
-  boolean isConnecting(int connectionId) {
+  ConnectionState getConnectionState(int connectionId) {
     Long connectedAtUs = connectedTimesUs.get(connectionId);
-    return handshakeUs + connectDelayUs > 0
-        && connectedAtUs != null
-        && network.getNowUs() < connectedAtUs + TestNetwork.TOWER_DELAY_US;
+    if (handshakeUs + connectDelayUs == 0
+        || (connectedAtUs != null
+            && network.getNowUs() >= connectedAtUs + TestNetwork.TOWER_DELAY_US)) {
+      return ConnectionState.ESTABLISHED;
+    }
+    return connectedAtUs == null ? ConnectionState.CLOSED : ConnectionState.ACCEPTED;
   }
 
   private void deliverMessage(int connectionId, byte[] message) {

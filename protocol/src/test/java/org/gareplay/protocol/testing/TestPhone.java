@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.MemoryContentStore;
@@ -340,8 +341,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   }
 
   @Override
-  public boolean isConnecting(int edgeId) {
-    return network.edges.get(edgeId).isConnecting(id);
+  public ConnectionState getConnectionState(int edgeId) {
+    return network.edges.get(edgeId).getConnectionState(id);
   }
 
   @Override

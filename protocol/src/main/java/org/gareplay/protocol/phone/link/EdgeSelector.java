@@ -1,6 +1,9 @@
 package org.gareplay.protocol.phone.link;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.ConnectionState;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.time.FailoverBudget;
@@ -37,6 +40,10 @@ public final class EdgeSelector {
   private final DutyBudget duty;
   private final Runnable selectionListener;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+
+  /** When the newest message was sent that had to wait for a connection. */
+  private final Map<Integer, Long> queuedAtUsByEdgeId = new HashMap<>(2);
+
   private int edgeId;
   private boolean stale;
   private boolean searching;
@@ -159,6 +166,9 @@ public final class EdgeSelector {
     byte[] bytes = message.toBytes();
     duty.addMobileBytes(bytes.length);
     host.sendToEdge(targetId, bytes);
+    if (host.getConnectionState(targetId) != ConnectionState.ESTABLISHED) {
+      queuedAtUsByEdgeId.put(targetId, timer.getNowUs());
+    }
   }
 
   /** Notes a message from an edge, and returns whether that is the selected one. */
@@ -168,7 +178,7 @@ public final class EdgeSelector {
     anyHeardAtUs = timer.getNowUs();
     boolean selected = senderId == edgeId;
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      roundTrip.addSample(timer.getNowUs() - reply.requestSentAtUs());
+      addRoundTrip(senderId, reply.requestSentAtUs());
       if (selected) {
         answeredUpToUs = Math.max(answeredUpToUs, reply.requestSentAtUs());
         stale = reply.feed() == FeedState.STALE;
@@ -187,6 +197,15 @@ public final class EdgeSelector {
       }
     }
     return selected;
+  }
+
+  /**
+   * A wait for a handshake is no delay of the link, and would lengthen every timeout for minutes.
+   */
+  private void addRoundTrip(int senderId, long sentAtUs) {
+    if (sentAtUs > queuedAtUsByEdgeId.getOrDefault(senderId, Times.NEVER_US)) {
+      roundTrip.addSample(timer.getNowUs() - sentAtUs);
+    }
   }
 
   private void onOtherReply(int senderId, DownlinkMessage.TimeReply reply) {
@@ -285,7 +304,7 @@ public final class EdgeSelector {
         && timer.getNowUs() >= Math.min(moveDueUs, getSearchDueUs())
         && timer.getNowUs() - unansweredSinceUs < CONNECT_TIMEOUT_US
         && timer.getNowUs() - heartbeatAtUs > FailoverBudget.LIMIT_US
-        && host.isConnecting(edgeId);
+        && host.getConnectionState(edgeId) == ConnectionState.ACCEPTED;
   }
 
   public void onTimer() {
