@@ -106,7 +106,8 @@ class EdgeReturnTest {
     runSeconds(8);
     preferred.running = false;
     member.clearTraffic();
-    network.runUntil(() -> !member.listUplink(UplinkMessage.Status.class).isEmpty(), 10 * SECOND_US);
+    network.runUntil(
+        () -> !member.listUplink(UplinkMessage.Status.class).isEmpty(), 10 * SECOND_US);
     network.runFor(SECOND_US * 7 / 10);
 
     assertThat(member.listUplink(UplinkMessage.Leave.class)).hasSize(1);

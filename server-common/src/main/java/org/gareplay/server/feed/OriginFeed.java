@@ -76,7 +76,7 @@ public final class OriginFeed {
 
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private Directory directory = Directory.EMPTY;
-  private FeedSelection selection;
+  private FeedSelection selection = FeedSelection.ALL;
   private long malformedMessageCount;
   private Consumer<OriginMessage.SectorPeak> peakListener = peak -> {};
 
@@ -88,7 +88,6 @@ public final class OriginFeed {
     this.transport = transport;
     this.edgeFactory = edgeFactory;
     edge = edgeFactory.get();
-    selection = edge.getFeedSelection();
   }
 
   /**
@@ -384,7 +383,7 @@ public final class OriginFeed {
                 outdatedSequence,
                 link.getRelayId(),
                 position == 0 || position < requiredPosition || nowUs >= recordsDueUs,
-                selection)
+                edge.getFeedSelection())
             .toBytes());
   }
 }
