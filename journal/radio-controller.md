@@ -26,7 +26,7 @@ The loads at which top-ups ran away fit 90 % less a cost per segment:
 | Three cameras, 20 MHz | 9.0 | 15 | 6.0 to 6.4 |
 | Four cameras, 40 MHz | 14.5 | 20 | 11 to 12 |
 
-That is six symbols a segment, 336 kbit/s a camera: nearly its lowest rendition. A trace of five cameras shows records at 9.5 % of the air, in 16 transmissions a segment. The rest was not separated.
+That is six symbols a segment, 346 kbit/s a camera: nearly its lowest rendition. A trace of five cameras shows records at 9.5 % of the air, in 16 transmissions a segment. The rest was not separated.
 **With five to eight cameras this overhead takes up to half of the capacity, and is the largest remaining gap.**
 
 | Variant, once full stands had no feedback | Gain | Cost | Kept |
@@ -34,6 +34,10 @@ That is six symbols a segment, 336 kbit/s a camera: nearly its lowest rendition.
 | 3.5 symbols a segment | 8 to 38 % on five venues | Motion 0.9995 to 0.996 without rate control, and 0.999 to 0.988 with faults at the peak | No |
 | 96 % where feedback is closed (the commit that added `AirtimeBudget`) | 6 to 19 % on four venues, 2 % on `cameras-stand.json` | 0.999 to 0.975 with faults at the peak; the stand's p99 wait 676 to 924 ms | No |
 | Up to 12 points less at playout delays from 2 down to 1 s | Motion 0.9981 to 0.9992 on three such venues | 5 % of their bitrate | Yes. A change of the tower's supply lies between these two runs, so the gain is not its alone. |
+
+Under spatial reuse half of that overhead is enough, and kept. `goal-bowl.json` with 2,840 phones and no clips went from 1.25 to 1.75 Mbit/s at a motion share of 1, and its p99 wait from 645 to 1,127 ms.
+With its clips and faults it plays 1.61 Mbit/s at 0.9998, against a target of 2.2. Its weakest phones receive only 10 % of the frames, probably because seven phones a block leave no choice of heads. The full crowd was not run.
+In that run 19 failovers exceeded 1 s, up to 4.1 s; there is no earlier run to compare with.
 
 ### Rising and falling
 
@@ -45,11 +49,12 @@ That is six symbols a segment, 336 kbit/s a camera: nearly its lowest rendition.
 | No rise for 4 s after any fall, nor while top-ups grow | Seed 297: 0.9965. Two noisy small venues lost 12 and 18 % of their bitrate, so only a fall of a tenth now counts. Seed 297 still passes. |
 | A new plan assumes no better delivery than the last | Envelope seed 75 had jumped from 1.3 to 5.9 Mbit/s on the assumption, and then took 20 s to recover from the failure. |
 | Those two, and top-ups with a slot must last 4 s | Motion 0.9976 to 0.9987 over five multi-camera venues, at the same bitrate |
+| A load above the goodput is blamed for up to 7.5 s, not 5 | When the capacity halved, the late reports of its misses had counted against the lowest rendition, and the zone took 13 s to climb back. |
 
-Two single-camera strips with spatial reuse, of 864 phones with the radios of `arena-20mhz.json` and `match-day.json`, play as before: 3.2 and 2.4 Mbit/s, motion 1.
-`radio-overload.json`, `shadowed-members.json` and `old-replays.json` are no worse on seed 1. The whole bowl was not run.
+Two single-camera strips with spatial reuse, of 864 phones with the radios of `arena-20mhz.json` and `match-day.json`, played as before with the whole overhead: 3.2 and 2.4 Mbit/s, motion 1. The second now plays 2.7, at 0.9998.
+`radio-overload.json`, `shadowed-members.json` and `old-replays.json` are no worse on seed 1.
 
 ## Open
 
-Forged feedback beside one unreached phone still lowers the rendition on 4 of 20 seeds. The delivery really falls, from 0.78 to 0.62 for the median phone: members take 12 % of the air while heads take 97 %, and their frames collide.
+Forged feedback beside one unreached phone still lowers the rendition on 3 of 20 seeds (4 before). The delivery really falls, from 0.78 to 0.62 for the median phone: members take 12 % of the air while heads take 97 %, and their frames collide.
 Bounding optional frames by the contention share left 2 of 6 failing seeds failing, which any change of timing would do too. The fix belongs in the member relay.

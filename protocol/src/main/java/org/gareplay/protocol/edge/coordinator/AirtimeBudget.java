@@ -1,8 +1,6 @@
 package org.gareplay.protocol.edge.coordinator;
 
-import java.util.List;
 import org.gareplay.protocol.airtime.AirtimePlan;
-import org.gareplay.protocol.record.Directory;
 
 /** What a zone's airtime carries before any overload. See journal/radio-controller.md. */
 final class AirtimeBudget {
@@ -24,28 +22,31 @@ final class AirtimeBudget {
    */
   static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
 
+  /** Under spatial reuse even a small generation has many frames, and so needs less margin. */
+  private static final double REUSE_OVERHEAD_SHARE = 0.5;
+
   private AirtimeBudget() {}
 
-  /** Returns the share of the airtime that the frames for the weakest phone may take. */
-  static double getFullShare(boolean spatialReuse, int playoutDelayMs) {
-    return (spatialReuse ? 1 : SHARED_MEDIUM_SHARE)
-        - MAX_DELAY_RESERVE * Math.max(0, 1 - playoutDelayMs / FULL_SHARE_DELAY_MS);
-  }
-
   /**
-   * Returns the video bitrate that reaches nearly every phone within {@code fullShare} of the
-   * airtime. The mean delivery sets it, and the last second's can only lower it.
+   * Returns the video bitrate that reaches nearly every phone within the budget. The mean delivery
+   * sets it, and the last second's can only lower it.
    */
   static double getGoodputKbps(
-      Delivery delivery, double airtimeKbps, double fullShare, List<Directory.Entry> streams) {
-    double reliableKbps = delivery.reliableShare() * airtimeKbps;
+      Delivery delivery, double airtimeKbps, boolean spatialReuse, ZoneDemands demands) {
+    double budgetShare =
+        (spatialReuse ? 1 : SHARED_MEDIUM_SHARE)
+            - MAX_DELAY_RESERVE * Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
     double segmentRate =
-        streams.stream().mapToDouble(stream -> 1000.0 / stream.format().segmentMs()).sum();
+        demands.streams().stream()
+            .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
+            .sum();
+    double overheadKbps =
+        (spatialReuse ? REUSE_OVERHEAD_SHARE : 1) * segmentRate * SEGMENT_OVERHEAD_KILOBITS;
+    double reliableKbps = delivery.reliableShare() * airtimeKbps;
     return Math.max(
         1,
         Math.min(
             delivery.recentShare() * reliableKbps,
-            fullShare * delivery.weakShare() * reliableKbps
-                - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
+            budgetShare * delivery.weakShare() * reliableKbps - overheadKbps));
   }
 }

@@ -180,8 +180,8 @@ final class VenuePlanner {
                     AirtimeBudget.getGoodputKbps(
                         delivery,
                         LoadPlanner.getAirtimeKbps(plan, delivery, radio),
-                        AirtimeBudget.getFullShare(spatialReuse, demands.playoutDelayMs()),
-                        demands.streams()),
+                        spatialReuse,
+                        demands),
                     reporting ? lossLevel : Double.NaN,
                     zone.load().kbps(),
                     measuring && !started && !measurable,
