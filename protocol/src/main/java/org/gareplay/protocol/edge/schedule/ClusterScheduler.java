@@ -132,7 +132,9 @@ public final class ClusterScheduler {
         live.getDemand().getViewerCounts(),
         links.getHearing(),
         (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
-        (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps(regularHeadCount)),
+        (int)
+            Math.min(
+                sector.getAllowanceKbps(current), links.getDownlinkKbps(nowUs, regularHeadCount)),
         topUpSlotCount,
         remoteGroup,
         saved.isDownlinkLimited(nowUs) && leases.getSessions().size() > 1,

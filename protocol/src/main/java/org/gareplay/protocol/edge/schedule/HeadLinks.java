@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,21 @@ final class HeadLinks {
   /** A head whose downlink lags this much more than its peers' is stalled or lost. */
   private static final long STALL_US = 400_000;
 
+  /**
+   * A working link carries this much. A lower rate was probably measured on an overloaded tower,
+   * and would select video that is too small to measure it again.
+   */
+  private static final double MIN_PLAUSIBLE_KBPS = 1000;
+
+  /** A queue confirms a lower rate for this long: five of the longest segments. */
+  private static final long CONFIRMATION_US = 10_000_000;
+
   private final List<Head> heads;
   private final List<HeadLink> links = new ArrayList<>();
   private UplinkMessage.@Nullable HearingReport hearing;
 
   private boolean everHeard;
+  private long laggedAtUs = Times.NEVER_US;
   private double typicalKbps = Double.POSITIVE_INFINITY;
 
   HeadLinks(List<Head> heads) {
@@ -59,6 +70,7 @@ final class HeadLinks {
   /** Returns those of them whose downlinks keep up with their peers'. */
   List<HeadLink> listSenders(long nowUs) {
     List<HeadLink> senders = listLinks();
+    laggedAtUs = senders.stream().anyMatch(link -> link.isLagging(nowUs)) ? nowUs : laggedAtUs;
     senders.removeIf(link -> link.head.hasBlockedDownlink(heads, 3 * STALL_US / 2));
     double limitUs =
         STALL_US + Quantiles.getMedian(senders, link -> link.head.getQueueDelayUs(nowUs), 0);
@@ -83,14 +95,15 @@ final class HeadLinks {
    * Returns the bitrate that up to {@code headCount} of the supplied heads can download together.
    * Further heads are temporary, and a rendition that needs them would outlast them.
    */
-  double getDownlinkKbps(int headCount) {
+  double getDownlinkKbps(long nowUs, int headCount) {
+    double minKbps = nowUs - laggedAtUs < CONFIRMATION_US ? 0 : MIN_PLAUSIBLE_KBPS;
     List<HeadLink> current = listLinks();
     double fallbackKbps = getTypicalKbps();
     current.removeIf(link -> !link.head.supplied);
     // A cluster that reports 0 sets no limit, although its next head will be as slow.
     return DOWNLINK_LOAD_SHARE
         * current.stream()
-            .mapToDouble(link -> link.getKbps(fallbackKbps))
+            .mapToDouble(link -> Math.max(minKbps, link.getKbps(fallbackKbps)))
             .average()
             .orElse(Double.isFinite(fallbackKbps) ? fallbackKbps : 0)
         * Math.max(1, Math.min(headCount, current.size()));
