@@ -81,8 +81,13 @@ final class LightPhone implements PhoneHost {
             new Counters(),
             new Locality(worker.venueMap, radio.block),
             new DutyBudget(this, new MemoryContentStore()),
-            () -> statusDueUs = 0);
+            this::onEdgeSelected);
     cuts = new CutRequester(timer, selector);
+  }
+
+  private void onEdgeSelected() {
+    statusDueUs = 0;
+    cuts.onEdgeSelected();
   }
 
   /** Presses "Last 10 seconds". */

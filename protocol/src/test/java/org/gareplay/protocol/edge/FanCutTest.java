@@ -119,6 +119,16 @@ class FanCutTest {
         .containsExactly(new DownlinkMessage.CutReply(1, SAVED));
   }
 
+  @Test
+  void shouldRepeatACutAsSoonAsThePhoneMovesToAnotherEdge() {
+    requestCut(member, CUT);
+    network.runFor(SECOND_US / 10);
+    member.receiveTowerMessage(0, new DownlinkMessage.Redirect(1).toBytes());
+    network.runFor(SECOND_US / 10);
+
+    assertThat(network.edges.get(1).cutBatches.values()).containsExactly(List.of(CUT));
+  }
+
   private void requestCut(TestPhone phone, FanCut cut) {
     phone.getNode().requestCut(phone.getLocalUs(), cut, results::add);
   }

@@ -49,6 +49,11 @@ public final class CutRequester {
     }
   }
 
+  /** The phone ignores its former edge's answer, so it asks again after its next status. */
+  public void onEdgeSelected() {
+    sendDueUs = Long.MIN_VALUE;
+  }
+
   private void completeOldest(CutResult result) {
     sendDueUs = Long.MIN_VALUE;
     timer.scheduleTimer(timer.getNowUs());

@@ -266,6 +266,7 @@ public final class Phone implements PhoneNode {
   }
 
   private void onEdgeSelected() {
+    cuts.onEdgeSelected();
     reporter.requestStatus();
   }
 
