@@ -13,7 +13,7 @@ listed the directory three times, and looked for each segment's file: [30 to 48 
 | A snapshot of the state, as a cache | Not built. It needs a serialiser for each of about twenty state classes, and writes 140 MB on the replica's thread or copies it. |
 | **An append-only file of summaries, as a cache** | Chosen. Entries with only a live segment or deadlines shrink from 400 to 52 bytes per segment, including their offsets. They pass through the same code as entries, and all others are read from the log. |
 
-Each block has the CRC-32C of its range of the log. A start therefore still reads the whole log and finds any damage, and a wrong cache cannot be used. That costs 0.5 s for 1.4 GB in the page cache.
+Each block has the CRC-32C of its range of the log. A start therefore still reads the whole log and finds any damage, and a wrong cache cannot be used. That costs under 0.7 s for 1.4 GB.
 
 Three other costs grew with the match:
 
@@ -30,7 +30,25 @@ Three other costs grew with the match:
 
 ## Results
 
-On 4 shared cores, with 3,456,000 segments in memory, one replica alone listens after 3.2 s and has replayed its log after 5.0 s.
+`benchmarks/run restart` writes 12 hours of 16 streams (3,456,000 segments of 100 bytes, one rendition, a log of 1,389 MB), cuts 2,000 clips, and kills replicas while all 16 streams go on.
+Two runs of three restarts each, on 24 cores, with the files in memory (tmpfs). Seconds from the kill:
+
+| | Target | Run 1 | Run 2, with the direct buffer |
+|---|---|---|---|
+| A follower, until it is healthy and serves old video | 10 | 6.3 to 6.9 | 6.3 to 6.8 |
+| The leader | 10 | 6.5 to 8.0 | 6.4 to 6.6 |
+| All three | 10 | 8.4 to 8.7 | 8.2 to 8.3 |
+| All three, until each of the 16 streams has saved new video | 10 | 8.7, 8.6, **11.7** | **11.0**, 8.3, **10.6** |
+| All three without a compacted log | | 68 | 64 |
+
+The roofline is about 3 s: 2 s to start the JVM and the HTTP server, and 0.5 s each to read the log and to fill the indexes. On 4 cores, one replica alone takes 0.6 s until it opens the log, 0.7 s to check it, 0.5 s for its keys,
+and 2.5 s to replay it while the JIT compiles: 4.5 to 4.7 s, with 284 MiB of heap. Computing the checksum in a direct buffer gained 0.6 s of that. From a virtual disk, with the page cache evicted, it took 4.7 and 4.9 s.
+All three on 4 shared cores took 15 s.
+
+The misses were not traced. By reading, an outage of over 6.4 s fills each publisher's window of 32 segments, so `CommitScheduler` finds the top streams delayed, and the others then share one segment in flight although the disks are idle.
+Letting that limit grow with each quick commit is the next step.
+
+With blocks of 2 to 21 entries, 600 seeds of the fault campaign and 200 of the linearizability test pass. A directory of 3.5 million files was not tried on a disk's file system, nor was a backup or the rebuild of an empty replica at that size.
 
 ## Costs
 

@@ -37,6 +37,29 @@ An approved clip stays `pending` with a flag, because a new state would break pr
 The previews are bound by CPU: the whole run took 930 core-seconds with its build, and 8 cores have 960 in the allowed 120 s. So the target is marginal there, and was not measured.
 The roofline is the decoding, 150 core-seconds. The rest is scaling, x264's `veryfast` preset, and three confined ffmpeg processes per file, each of which starts through a JVM.
 
+### On 8 cores
+
+A profile of one preview showed 4.0 core-seconds: decoding 1.1, three sandbox JVMs 0.7, x264 0.6, the origin 0.45, scaling 0.3, and linking ffmpeg five times 0.35.
+
+| Change | Gain per preview, by itself | Verdict |
+|---|---|---|
+| x264's `ultrafast` | 0.36 core-seconds, for 3 dB at 500 kbit/s | Kept, at 800 kbit/s |
+| `superfast` | 0.16, for 1.4 dB | |
+| The sandbox's JVM without a JIT, and without JNA's call of `ldconfig` | 0.22 | Kept |
+| Also a copy of JNA's library that is extracted once | 0.11 more | Not kept: it needs a trusted directory. |
+| Area or bilinear scaling | Under 0.05; `fast_bilinear` 0.2 | Not kept: that one skips pixels. |
+
+Three runs in this order on 8 cores of a machine whose other 24 ran the restart benchmark:
+
+| | Target | With both changes | cf873cdd | With both changes |
+|---|---|---|---|---|
+| Failed without a retry | 0 | 0 | 0 | 0 |
+| First byte to durable, p50, s | | 32.9 | 0.4 | 0.4 |
+| Last preview after the last fan, s | 60 | **72.6** | 58.8 | 45.4 |
+| Approval to video in the rush, s | 10 | 9.5 | 8.6 | 7.8 |
+
+During the first run, the other benchmark created 10 million directory entries. That probably delayed the transfers, but was not confirmed.
+
 A viewer of a fan's camera had the main camera 4.6 s after the sender's reload, and 19.2 s before the page ended its feed on leaving (one run each, real processes and Chromium).
 
 ## What failed
