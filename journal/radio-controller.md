@@ -37,7 +37,7 @@ That is six symbols a segment, 346 kbit/s a camera: nearly its lowest rendition.
 
 Under spatial reuse half of that overhead is enough, and kept. `goal-bowl.json` with 2,840 phones and no clips went from 1.25 to 1.75 Mbit/s at a motion share of 1, and its p99 wait from 645 to 1,127 ms.
 With its clips and faults it plays 1.61 Mbit/s at 0.9998, against a target of 2.2. Its weakest phones receive only 10 % of the frames, probably because seven phones a block leave no choice of heads. The full crowd was not run.
-In that run 19 failovers exceeded 1 s, up to 4.1 s; there is no earlier run to compare with.
+In that run 20 failovers exceeded 1 s, up to 4.1 s; there is no earlier run to compare with.
 
 ### Rising and falling
 
