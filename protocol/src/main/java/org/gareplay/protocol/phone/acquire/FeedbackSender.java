@@ -253,7 +253,7 @@ public final class FeedbackSender {
       silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + 3 * ladder.getMaxWaitUs() / 2);
     }
     long deadlineUs = generation.segment.getLiveUntilUs();
-    if (ladder.isChannelRoomy()
+    if (ladder.isChannelLightlyLoaded()
         && nowUs < deadlineUs
         && generation.activatedAtUs > ladder.getPublishedAtUs(deadlineUs) + ladder.getMaxWaitUs()) {
       // The waits count from the record's arrival. After a late one, they would leave no retry.

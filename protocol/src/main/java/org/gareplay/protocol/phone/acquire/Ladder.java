@@ -103,7 +103,8 @@ public final class Ladder {
     long timeoutUs =
         locality.getRepairTimeoutUs()
             << Math.min(
-                Byte.SIZE, need.stallCount / ((isChannelRoomy() ? 2 : 1) * ESCALATION_STALL_COUNT));
+                Byte.SIZE,
+                need.stallCount / ((isChannelLightlyLoaded() ? 2 : 1) * ESCALATION_STALL_COUNT));
     return need.requestedAtUs
         + Math.min(timeoutUs, Math.max(getMaxWaitUs(), locality.getRepairTimeoutUs()));
   }
@@ -121,7 +122,9 @@ public final class Ladder {
     if (need.radioDueUs == Times.FOREVER_US) {
       long backoffUs = drawBackoffUs(weight);
       // Few phones contend for a retry, and a weak transmitter needs many before its deadline.
-      if (need.requestedAtUs != Times.NEVER_US && need.requestedDeficit > 0 && isChannelRoomy()) {
+      if (need.requestedAtUs != Times.NEVER_US
+          && need.requestedDeficit > 0
+          && isChannelLightlyLoaded()) {
         backoffUs =
             Math.min(backoffUs, backoffUs * MAX_RETRY_BACKOFF_US / locality.getSymbolGapUs());
       }
@@ -154,10 +157,11 @@ public final class Ladder {
 
   /**
    * Members are asked if heads do not reach this phone, or have had their chance and the channel is
-   * roomy.
+   * lightly loaded.
    */
   boolean needsMembers(Need need) {
-    return !heads.isCovering() || (need.stallCount >= ESCALATION_STALL_COUNT && isChannelRoomy());
+    return !heads.isCovering()
+        || (need.stallCount >= ESCALATION_STALL_COUNT && isChannelLightlyLoaded());
   }
 
   /** Returns whether video that no neighbour has requested would leave the heads' turns intact. */
@@ -166,7 +170,7 @@ public final class Ladder {
   }
 
   /** The granted share counts only live video, and heads may fill all of it with replays. */
-  public boolean isChannelRoomy() {
+  public boolean isChannelLightlyLoaded() {
     return budget.getSpareShare() >= MIN_MEMBER_SHARE
         && !heads.isSaturatedByReplays(getMaxWaitUs());
   }

@@ -170,7 +170,7 @@ public final class SegmentFetcher {
 
   /**
    * Returns whether what a clip lacks comes from the edge. Heads would spend a whole zone's airtime
-   * on one phone's gaps, which only a roomy channel can spare.
+   * on one phone's gaps, which only a lightly loaded channel can spare.
    */
   public boolean isClipFromTower(boolean gapsOnly) {
     return isChannelFull()

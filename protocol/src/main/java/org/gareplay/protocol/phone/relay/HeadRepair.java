@@ -94,15 +94,15 @@ public final class HeadRepair {
 
   /**
    * Returns the stall count from which a head answers a request for {@code relayId}. Few of its
-   * frames reach a phone that asks members, so it steps in when they fail, and sooner on a roomy
-   * channel.
+   * frames reach a phone that asks members, so it steps in when they fail, and sooner on a lightly
+   * loaded channel.
    */
   private static int getMinStallCount(int relayId, ClusterSchedule schedule) {
-    boolean roomy = schedule.spare().contentionPercent() / 100.0 >= Ladder.MIN_MEMBER_SHARE;
+    boolean lightlyLoaded = schedule.spare().contentionPercent() / 100.0 >= Ladder.MIN_MEMBER_SHARE;
     return switch (relayId) {
       case FrameBody.Feedback.HEADS_ONLY -> 0;
-      case FrameBody.Feedback.ANY_MEMBER -> roomy ? 1 : 2 * Ladder.ESCALATION_STALL_COUNT;
-      default -> roomy ? Ladder.ESCALATION_STALL_COUNT : Integer.MAX_VALUE;
+      case FrameBody.Feedback.ANY_MEMBER -> lightlyLoaded ? 1 : 2 * Ladder.ESCALATION_STALL_COUNT;
+      default -> lightlyLoaded ? Ladder.ESCALATION_STALL_COUNT : Integer.MAX_VALUE;
     };
   }
 

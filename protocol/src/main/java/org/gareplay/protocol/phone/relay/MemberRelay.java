@@ -44,8 +44,10 @@ public final class MemberRelay {
 
   private static final int OFFER_CHANCE_GROWTH = 3;
 
-  /** A small block has few holders, and on a roomy channel a surplus offer does no harm. */
-  private static final double ROOMY_OFFER_CHANCE = 0.5;
+  /**
+   * A small block has few holders, and on a lightly loaded channel a surplus offer does no harm.
+   */
+  private static final double LIGHT_LOAD_OFFER_CHANCE = 0.5;
 
   /** Members send in bursts of about one head's turn, and take four silent turns as idle air. */
   private static final long BURST_US = 1500;
@@ -231,8 +233,8 @@ public final class MemberRelay {
     waitingSinceUs = symbols.hasWork() ? waitingSinceUs : timer.getNowUs();
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
     // Saved video waits while other members transmit: anyone can name any number of members. A
-    // roomy channel has room for it beside their live video, which never ends.
-    long othersHeardAtUs = ladder.isChannelRoomy() ? savedVideoHeardAtUs : memberHeardAtUs;
+    // lightly loaded channel carries it beside their live video, which never ends.
+    long othersHeardAtUs = ladder.isChannelLightlyLoaded() ? savedVideoHeardAtUs : memberHeardAtUs;
     boolean othersRelaying = timer.getNowUs() - othersHeardAtUs < locality.getRepairTimeoutUs();
     int allowedSavedCount =
         othersRelaying || symbols.hasWork() ? 0 : GenerationInfo.MAX_SYMBOL_COUNT;
@@ -268,7 +270,7 @@ public final class MemberRelay {
     }
     offerChance =
         Math.max(
-            (ladder.isChannelRoomy() ? ROOMY_OFFER_CHANCE : OFFER_CHANCE)
+            (ladder.isChannelLightlyLoaded() ? LIGHT_LOAD_OFFER_CHANCE : OFFER_CHANCE)
                 / sender.getLocalBlockCount(),
             timer.getNowUs() - offerRequestedAtUs > SERVICE_TIMEOUT_US
                 ? 0
