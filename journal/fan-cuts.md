@@ -32,9 +32,9 @@ The HTTP route now uses the native TLS engine of the other listeners and the sys
 | Publication lag p99 in the rush, ms; before it | 100 | 92; 135 | 65; 108 | |
 | Further cores of the origins | | 0.34 | 0.32 | |
 | Further cores of the edges | | 1.3 | 1.7 | 0.2, for a read and a write per cut |
-| Phones that changed their edge in the rush | 0 | 562 | 465 | |
+| Phones' changes of edge in the rush | 0 | 562 | 465 | |
 
-Both runs exit with 1, also because phones change their edges with and without the rush. Such a phone ignores its former edge's answer, and waited 1 s for its repetition; over 1 % of phones moved, which would explain run 2.
+Both runs exit with 1, also because phones change their edges with and without the rush. Such a phone ignores its former edge's answer, and waited 1 s for its repetition; about 1 % of phones moved, which may explain run 2.
 It now repeats at once. That has a test, but **no run at full size**. The edges' further CPU time was not profiled.
 
 The HTTP route, with 10,000 cuts in 5 s on new connections to cold replicas, on 16 cores, one run each. Its four changes were measured only together:
