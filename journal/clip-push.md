@@ -62,10 +62,29 @@ With larger loans, 700 ms gave a motion share of 0.997 against 0.992 on Zipf, an
 
 Not built: repair of one phone's gap by its own heads, through the edge. A cluster has a tenth of the air, so 60 symbols would take 2 s of its spare turns.
 
+## Results
+
+| Scenario, seed | Commit | Live, Mbit/s | Motion | Start p95, ms | Stalls | Clips, Mbit/s | Tower peak, Mbit/s |
+|---|---|---|---|---|---|---|---|
+| `goal-stand.json`, 1 | About 1a814796 | 3.50 | 1.0 | 474 | 0 | 3.46 | 54 |
+| `goal-stand.json`, 2 | Between the two | 3.47 | 0.9999 | 413 | 0 | 3.43 | 41 |
+| `goal-stand.json`, 3 | 253788f2 | 3.43 | 1.0 | 677 | 0 | 3.37 | 42 |
+| `goal-bowl.json` with 1,095 phones in two rings, 1 | About 1a814796 | 3.06 | 0.9945 | 1,000 | 0 | 3.03 | 31 |
+| Small stand on a tower of 20 Mbit/s, 1 | After 253788f2 | 3.02 | 1.0 | 222 | 0 | 2.79 | 19 |
+| Family 9 | 253788f2 | 0.57 | 0.988 | 1,860 | 0.104 | 0.40 | 33 |
+| Family 3, which loses the origin's leader | Between the two | 2.04 | 0.9997 | **3,220** | 0.067 | 1.01 | 68 |
+| Small stand, three overlapping uploads, heads and an edge crash, 1 | 253788f2 | 3.26 | 0.994 | **2,921** | 0.46 | 3.12 | 42 |
+| Small stand on a 6 Mbit/s radio, 1 | Between the two | 0.38 | 0.939 | **2,943** | 0.009 | 0.41 | 45 |
+
+In the first two bold rows, the origin published the popular uploads 1.7 to 4.3 s after viewers began to request them. Counted from the publication, each clip's p95 is at most 1,956 ms.
+On the slow radio the cameras alone exceed the channel; without the push it gave 0.928 and 4,116 ms.
+`old-replays.json` starts after 579 and 1,192 ms on seeds 1 and 2 (862 and 1,378 before the cuts' change), and `one-replay.json` after 736 (743), at the same bitrates.
+
 ## Cost, and what remains
 
 - A zone has one pass of a clip at a time. Phones that lack its start during a long push use requests.
-- A push does not go back. When an edge crashes, all viewers lack part of the same segments, and most stall once (0.71 with three overlapping uploads).
+- A push does not go back. When an edge crashes, all viewers lack part of the same segments, and many stall. A second pass beside the first, or a longer lead, may fix that; neither is tried.
 - Viewers time their requests from the scenario's `at_s`, but the origin publishes an upload 0.2 to 4 s later. The scored start includes that.
 - The push of a moment's other angles has only unit tests, because scenarios have no moments.
 - Requests remain for rare clips, phones without a tower link and recovery. So does live video's yield to them, now only to recovery and to clips that are late.
+- The demo still has two cameras and no goal.
