@@ -1,8 +1,5 @@
 # One roster instead of leases, deputies and substitutes
 
-**State.** `protocol.roster` and a model of it exist. No phone or edge calls it, so failover in the product is unchanged.
-All roster figures are from the model, which has no video, no tower bandwidth and no collisions. They say nothing about supply.
-
 ## Problem
 
 Failover exceeded 1 s in 6 and in 2 of 40 random venues. Edges and standbys both change a lease, without a term, and a takeover
@@ -22,9 +19,75 @@ Other failures, not traced: durability and an unserved request in 510678 and 513
 
 The label uses the phone's role, not its frames: an appointment that has not arrived is detection, and a head with nothing to send is supply.
 A miss is detection only if that part alone exceeds 1 s, so read `detection_ms` too: 16 of the 22 supply misses had spent 650 ms or more on it.
-The roster's 860 ms for a mute head leaves even less, so its first frames must be useful.
 
-## Design
+## The design in the product
+
+[The protocol](../docs/protocol.md#heads) has the rules. A model came first ([below](#the-model-that-came-first)), and the product differs from it in four ways.
+
+1. **One start per loss, not a restored count.** The failover clock demands a new start for each lost sender, also for a surplus one. A function that selects the first five
+   unexpired phones cannot give that. So the roster is a list of `Term`s, each with the term that it replaces, and one rule covers heads, stand-ins and dismissed senders.
+2. **The edge starts first, and the standbys are the fallback.** Most late failovers lacked video, and only the edge has that. Its appointment travels with the stripes,
+   which replaces the copies to standbys and the separate supply of deputies. The model's fast path stays: one named successor starts on an overdue heartbeat and a missed turn.
+3. **Queries instead of beacons in long cycles.** They existed, and cost airtime only when a sender is overdue. The model's beacons cost 4 % of a 500 ms cycle always.
+4. **No term numbers.** A phone obeys one edge over an ordered connection, so the only race is its own start against an assignment. Only a dismissal ends a term.
+
+So phones and edges do not share a selection function: the edge matches starts to losses by name, and a standby by position and time.
+
+| Class | Job |
+|---|---|
+| `Roster`, `Term` | The terms and positions, with the states `STAND_IN`, `HEAD`, `RELEASED` and `LOST` |
+| `FailureDetector`, `DeliveryMonitor` | Verdicts on a sender's links, and on its video |
+| `Failover` | Starts, promotes and ends stand-ins |
+| `HeadSupply` | Stripes and downloader slots follow the working senders |
+| `HeadSelector`, `ClaimHandler` | Rotation and head count; senders that this edge has not appointed |
+| `RosterView`, `SenderMonitor` | A phone's evidence; its queries and its own start |
+
+## Results
+
+The 205 small seeds, ended 10 s after their last fault, with `--payload count` and assertions. Both builds are from one base, which had the radio controller and the allocator.
+The roster's build preceded the last fixes for a change of edge and for blocks without a spare phone.
+
+| | Hold | Failovers | Late: detection | Late: supply | False takeovers | Median, ms | `played_mbps` | `motion_share` |
+|---|---|---|---|---|---|---|---|---|
+| Leases | 187 | 1,039 | 5 | 20 | 413 | 401 | 2.363 | 0.942 |
+| Roster | 191 | 1,032 | 9 | 8 | 195 | 388 | 2.361 | 0.946 |
+
+The median is the mean of the seeds' medians. The standard errors of the last two differences are 0.024 and 0.005. These seeds were also used for development.
+
+- **Targets missed:** no miss of detection, 98 % of the seeds, a fifth of the false takeovers, and 2,800 lines. The code is no shorter, although it has one mechanism.
+- **Most remaining false takeovers are no failovers.** A head that is dropped because the block's share of slots has fallen, or that joins another block, counts as one.
+- **The count of false takeovers also depends on a term's length.** A stand-in that is dismissed within a second has not passed its trial, and so counts in neither design.
+- **A start is unnamed** if more senders seem lost than there are standbys, as it was with the leases. The clock then credits it to the oldest loss. It was not measured without that rule.
+- **Without a spare phone,** the remaining senders recode at once. One that had not passed its trial, as in a cycle of 500 ms, then counts as the replacement.
+- **Costs:** the edge appointed 865 stand-ins beside the standbys' 908, against 1,096 takeovers. Control airtime rose from 0.86 to 0.89 %.
+
+## What failed on the way
+
+Each row is one run of the small seeds, against the leases of the same day's base. One run has about 15 late seeds of either kind, so only the traces decided.
+
+| Build | Seeds | Late failovers, leases | Late, roster | False takeovers, leases | Roster |
+|---|---|---|---|---|---|
+| First version | 205 | 22 | 20 | 401 | 314 |
+| With the closing second, and a handover instead of dropping and adding a head | 180 | 18 | 11 | 338 | 141 |
+| With stand-ins of 670 ms that may restart at once | 170 | 15 | 16 | 327 | 143 |
+| Without reuse of a sender that has just stopped | 170 | 15 | 13 | 325 | 151 |
+
+- **Judging a dismissed sender from evidence before its dismissal.** Any slack for bursts of loss also hid real faults, and five of the first nine misses of detection were this.
+  It now sends beacons for a second, and the ordinary detector watches it.
+- **Reusing a sender that has just stopped.** Its fast heartbeats made it the first standby known to be alive, but it still sends its queue and adds no sender.
+- **Dating a lost tower link by the last reception.** After a burst of loss or a stall, that preceded an earlier stand-in, which then counted as the replacement.
+- **Resending all of a lost head's stripes to its replacement.** On a full channel the backlog never drained, and the block had already played what its new head sent.
+  A new sender now treats the stripes of generations that others had completed as optional. On a 350-phone `goal-stand.json`, four seeds, that alone took the late failovers from 5 to 0.
+- **A handover that takes the only standby.** In blocks of six, 6 of 48 crashes were late. The handover is now cancelled, and its stand-in moves to the loss.
+- **Supplying every phone that claims to stand in.** One false heartbeat would have obtained stripes and a slot. It gets them only while the edge also doubts the head.
+- **Spreading a recoded share over 720 ms** did not help lone heads that resume after a cut, and was removed.
+- **Wrong guess:** that detection at 360 ms would leave the supply enough time. Where the tower is starved or the scene is quiet, the start is early and the share still too small.
+
+## The model that came first
+
+The model and its function are in commit a4bac99f, as `protocol.roster`. It has no video, no tower bandwidth and no collisions.
+
+### Design
 
 | Class | Job |
 |---|---|
@@ -53,7 +116,7 @@ The first proposal had one time per phone, and strict ranks. It changed in five 
 4. **A beacon in cycles over 280 ms,** two rounds after the turn.
 5. **A phone that has received no frame for 1 s follows only the edge.**
 
-## Variants
+### Variants
 
 `RosterStudy designs INDEX 200`, with indices 0 to 2. Three of five heads fail at once, in 200 seeds. Times are the median and the maximum in ms, to the first frame
 of a phone that then sends for 250 ms. False starts (per block and minute) and extra airtime are from one run of ten minutes without faults.
@@ -115,7 +178,7 @@ A start is charged half a turn, and a beacon an estimated 4 % of one. The forger
 - Reports every 250 ms lose little here, and save tower bytes. With 200 ms of jitter they come close to the link timeout, and the property test has not run with them.
 - No row replaced a healthy head in its ten minutes.
 
-## The bound
+### The bound
 
 Five working phones transmit at most 1 s after a fault, if:
 
@@ -152,44 +215,23 @@ The test catches five planted errors on every run. These edits of the source wer
 
 Only `SelectionTest` catches the last two. In the model, frames and reports trigger the selection often enough, and the beacons, added later, hide the need for rule 5.
 
-### Where no design meets it
+#### Where no design meets it
 
 - A cut tower link looks like a stall for 1 s, and a cut receiver like a burst of loss. Any design that keeps the promise starts a standby for the longer stalls and bursts.
 - If the replacement's own link is cut just before it starts, nobody can know in time. Starting *m* standbys for each loss survives *m* − 1 such faults, and no more than that.
 - While no phone reaches an edge, a head's cut tower link cannot be observed. A cut receiver could be, with a second bit in the frame, which was not built.
 - A block's only spare cannot transmit during its scan. That costs up to 150 ms, for which only a shorter timeout makes room.
 
-### Forged frames
+#### Forged frames
 
 A frame supplies no time, and can only add evidence. It cannot expire a head, stop one that serves, or stop a phone that the edge selects.
 It can hide a loss from the standbys, which leaves the edge's slower selection: the last row of each table. The edge treats a phone with wrong tags as overdue.
 A crashed or mute head is then still replaced within 1 s on a fast tower, which is what `ForgedFrameTest` demands today. On slower towers, and for link faults, it is not.
 The leases were not measured there, and the model has no replay of a valid tag, which adds up to 380 ms. A forger can also raise the false starts, by making heads overdue.
 
-## What failed
+### What failed
 
 - **Without rule 5,** 14 of 500 seeds never converged. With a long cycle and a slow tower, pooled evidence is older than 860 ms, so a standby without a receiver started in every cycle.
 - **Without a minimum term,** 213 failovers of 1,500 seeds were late once terms under 250 ms were discounted, as the emulator's trial would: standbys displaced each other.
   A term of 300 ms left 86, and one of 1 s left 87. The price is more surplus senders: 510, 730 and 1,017 losses beside one.
 - **A false start is not cheap in a long cycle:** 25 % of the airtime without beacons, and still 9 % with them.
-
-## Integration
-
-**Settle this first.** The roster restores a count, but the failover clock demands one new start per lost head, and a surplus sender is a head to it.
-A sender that fails beside a surplus one starts nobody, and would score as never replaced. That happened 4,866 times in the 10,000 seeds, whose faults aim at that moment.
-With the clock unchanged, the edge must then select one more standby for a second, as `SubstituteMonitor` does today. That needs a count of losses per roster, and is not modelled.
-
-1. **Messages.** `RosterReport` replaces `LeaseRenewals` and the two lists of `HeadAssignment`, whose schedule stays. Send it every 100 ms, and at once when a heartbeat becomes overdue.
-   Two ages of 16 bits per phone make about 150 bytes, or 180 kbit/s per block: too much for a starved tower, so send identifiers only with a new version, and ages only of unexpired phones.
-   `Heartbeat` gains the term, the version and the age of the last reception, and loses `Claim`. A `Status` to a new edge carries the whole roster. `LeaseReport` goes.
-2. **Frames.** A sender tags a frame only while `isServing`, and receivers read a tag of 0 as not serving. The MAC must then avoid 0. `HeadTransmitter` adds the beacon.
-3. **Phone.** `HeadRole` calls `RosterView` on each frame, report and `getValidUntilUs`. On a start it sends half a turn at once, in any cycle: the medians above depend on that,
-   so `StartBurst` becomes unconditional. `LeaseWatcher` and `LeaseView` go. `PeerMonitor` stays.
-4. **Edge.** Move `ModelEdge` into `edge.lease`. `LeaseTable`, `Lease`, `SubstituteMonitor`, `DeputySupply`, `StandbyPrefetch`, the liveness tests of `LeaseMonitor`, and most of `HeadLeases` and `HeadSelector` go,
-   with the duties `DEPUTY` and `RETIRING`. `CandidatePool` fills the ranks and drops failed standbys. For rotation, pollution, withholding and displacement, add the successor to the edge's selection,
-   wait for its evidence, and call `replaceHead`. Only that call is a removal; it takes at least 1 s after an expiry.
-5. **Supply.** Stripes go to the selected phones whose heartbeats are not overdue. An overdue head gets none, and its downloader slot passes to the standby at its position.
-   That slot is held for a second after its last video, so reserve one per cluster where the budget allows. Until the first stripe, `ShareRecoder` fills every turn.
-6. **Not modelled.** A lone head on an empty channel receives no frames and so never serves; let a standby answer its beacon. Also absent: fewer than five heads, recruiting
-   members once all standbys are gone, phones out of each other's range, losses that all receivers share, queues in the tower, and two edges that both keep phones for long.
-7. **Accept** on paired campaign seeds and the full bowl, with `late_failovers`, false takeovers and airtime. Small venues alone hide the need for supply.

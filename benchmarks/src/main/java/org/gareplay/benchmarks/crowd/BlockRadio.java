@@ -32,6 +32,10 @@ final class BlockRadio {
   final int block;
   final EventLoop loop;
   final List<HeadDuty> heads = new ArrayList<>();
+
+  /** The heads, and the former ones whose beacons may continue. */
+  final List<HeadDuty> audibleSenders = new ArrayList<>();
+
   private final CrowdWorker worker;
   private final Map<Integer, Integer> heardRatesByBlock = new HashMap<>();
   private final NavigableMap<Integer, Double> frameCountsByEpoch = new TreeMap<>();

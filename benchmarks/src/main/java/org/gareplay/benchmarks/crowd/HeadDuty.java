@@ -7,6 +7,7 @@ import java.util.Map;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.radio.FrameTags;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.DownlinkMessage.Stripe;
@@ -38,6 +39,7 @@ final class HeadDuty {
   private int reportedEpoch;
   private long heartbeatDueUs;
   private long hearingDueUs;
+  private long audibleUntilUs;
   private long stripedAtUs;
   private long replyEdgeTimeUs;
   private long replyAtUs;
@@ -60,7 +62,7 @@ final class HeadDuty {
 
   void onAssignment(HeadAssignment update) {
     assignment = update;
-    setHead(update.headIds().contains(phoneId));
+    setHead(update.getPosition(phoneId) >= 0);
   }
 
   void setHead(boolean nextHead) {
@@ -72,7 +74,10 @@ final class HeadDuty {
     radio.heads.remove(this);
     if (head) {
       radio.heads.add(this);
+      radio.audibleSenders.removeIf(sender -> sender.phoneId == phoneId);
+      radio.audibleSenders.add(this);
     }
+    audibleUntilUs = head ? Times.FOREVER_US : timer.getNowUs() + FailoverBudget.CLOSING_US;
     heartbeatDueUs = timer.getNowUs();
     hearingDueUs = heartbeatDueUs + HEARING_INTERVAL_US;
     hearingFrameCount = sentFrameCount;
@@ -83,7 +88,12 @@ final class HeadDuty {
     List<Integer> headIds = assignment.headIds();
     int watchedMask = assignment.schedule().watchedMask();
     return head
-        ? new HeadClaim(stripedAtUs, watchedMask, headIds.indexOf(phoneId), headIds.size(), false)
+        ? new HeadClaim(
+            stripedAtUs,
+            watchedMask,
+            assignment.getPosition(phoneId),
+            headIds.size(),
+            !headIds.contains(phoneId))
         : null;
   }
 
@@ -133,7 +143,8 @@ final class HeadDuty {
 
   private List<PeerReport> takePeerReports(long matchUs) {
     List<PeerReport> peers = new ArrayList<>();
-    for (HeadDuty peer : radio.heads) {
+    radio.audibleSenders.removeIf(peer -> peer.audibleUntilUs < timer.getNowUs());
+    for (HeadDuty peer : radio.audibleSenders) {
       Integer reportedCount = reportedCountsByPeerId.put(peer.phoneId, peer.sentFrameCount);
       int frameCount = reportedCount == null ? 0 : Math.max(0, peer.sentFrameCount - reportedCount);
       int tagSample =

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tower side of a phone: the production {@link EdgeSelector} and messages, at the production
- * intervals. It decodes no video, requests no top-up or replay, and never acts as a deputy.
+ * intervals. It decodes no video, requests no top-up or replay, and never starts by itself.
  */
 final class LightPhone implements PhoneHost {
   private static final long FIRST_STATUS_INTERVAL_US = 1_500_000;

@@ -93,7 +93,11 @@ public interface PhoneListener {
    */
   default void onClipConfirmationChanged(String clip, boolean confirmed) {}
 
-  /** Reports that this phone became a head on its own evidence that another has failed. */
+  /**
+   * Reports that this phone became a head on its own evidence that another has failed.
+   *
+   * @param replacedPhoneId -1 if more senders seem lost than there are standbys
+   */
   default void onHeadReplaced(int replacedPhoneId) {}
 
   default void onFailure(Failure failure) {}

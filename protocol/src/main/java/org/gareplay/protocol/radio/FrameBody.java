@@ -65,11 +65,13 @@ public sealed interface FrameBody {
               reader.readInt64(),
               reader.readUint8());
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
-      case LeaseReport.TYPE_CODE ->
-          new LeaseReport(
+      case ServiceReport.TYPE_CODE ->
+          new ServiceReport(
               reader.readInt8(),
               reader.readBoolean(),
-              reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readUint16));
+              reader.readList(
+                  Feedback.MAX_ENTRY_COUNT,
+                  in -> new ServiceReport.Age(in.readInt32(), in.readUint16())));
       case Probe.TYPE_CODE ->
           new Probe(
               reader.readList(
@@ -180,15 +182,16 @@ public sealed interface FrameBody {
   }
 
   /**
-   * How long ago each lease of the sender's cluster was last served. An overdue one is a query.
+   * How long ago senders of the reporter's cluster last served. An overdue age is a query.
    *
-   * @param position the sender's own, or -1; its age is how long the sender has received nothing
-   *     from the radio or from the tower
-   * @param answerRequested whether a head needs any frame, to test its receiver
+   * @param position where the reporter transmits, or -1
+   * @param answerRequested whether a sender needs any frame, to test its receiver
+   * @param ages the reporter's own is how long it has received nothing from the radio or the tower
    */
-  record LeaseReport(int position, boolean answerRequested, List<Integer> agesMs)
-      implements FrameBody {
+  record ServiceReport(int position, boolean answerRequested, List<Age> ages) implements FrameBody {
     static final int TYPE_CODE = 16;
+
+    public record Age(int phoneId, int ageMs) {}
 
     @Override
     public int getTypeCode() {
@@ -200,7 +203,7 @@ public sealed interface FrameBody {
       writer
           .writeInt8(position)
           .writeBoolean(answerRequested)
-          .writeList(agesMs, WireWriter::writeInt16);
+          .writeList(ages, (out, age) -> out.writeInt32(age.phoneId).writeInt16(age.ageMs));
     }
   }
 

@@ -29,7 +29,7 @@ public sealed interface DownlinkMessage {
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
       case ProbeRequest.TYPE_CODE -> new ProbeRequest();
-      case LeaseRenewals.TYPE_CODE -> LeaseRenewals.readFrom(reader);
+      case ServiceEvidence.TYPE_CODE -> ServiceEvidence.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
           new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
@@ -144,8 +144,15 @@ public sealed interface DownlinkMessage {
    * @param headIds the cluster's heads, or {@link #VACANT}, in the order of their turns
    * @param standbyIds the cluster's standbys, in the order in which they take over; a phone that is
    *     in neither list is a standby that follows them
+   * @param standInPosition where the receiver transmits as a stand-in, or {@link #NO_POSITION}
+   * @param urgent whether the receiver starts for a loss, and so waits for no turn or stripe
    */
-  record HeadAssignment(ClusterSchedule schedule, List<Integer> headIds, List<Integer> standbyIds)
+  record HeadAssignment(
+      ClusterSchedule schedule,
+      List<Integer> headIds,
+      List<Integer> standbyIds,
+      int standInPosition,
+      boolean urgent)
       implements DownlinkMessage {
     public static final int MAX_HEAD_COUNT = 5;
 
@@ -153,13 +160,33 @@ public sealed interface DownlinkMessage {
     public static final int MAX_STANDBY_COUNT = 2 * MAX_HEAD_COUNT;
 
     public static final int VACANT = -1;
+    public static final int NO_POSITION = -1;
     static final int TYPE_CODE = 4;
 
+    public HeadAssignment(
+        ClusterSchedule schedule, List<Integer> headIds, List<Integer> standbyIds) {
+      this(schedule, headIds, standbyIds, NO_POSITION, false);
+    }
+
     static HeadAssignment readFrom(WireReader reader) {
+      ClusterSchedule schedule = ClusterSchedule.readFrom(reader);
+      List<Integer> headIds = reader.readList(MAX_HEAD_COUNT, WireReader::readInt32);
       return new HeadAssignment(
-          ClusterSchedule.readFrom(reader),
-          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32),
-          reader.readList(MAX_STANDBY_COUNT, WireReader::readInt32));
+          schedule,
+          headIds,
+          reader.readList(MAX_STANDBY_COUNT, WireReader::readInt32),
+          WireReader.checkRange(
+              "standInPosition", reader.readInt8(), NO_POSITION, headIds.size() - 1),
+          reader.readBoolean());
+    }
+
+    /** Returns where the receiver {@code phoneId} transmits, or {@link #NO_POSITION}. */
+    public int getPosition(int phoneId) {
+      return standInPosition == NO_POSITION ? headIds.indexOf(phoneId) : standInPosition;
+    }
+
+    public HeadAssignment withTerm(int nextStandInPosition, boolean nextUrgent) {
+      return new HeadAssignment(schedule, headIds, standbyIds, nextStandInPosition, nextUrgent);
     }
 
     @Override
@@ -168,6 +195,8 @@ public sealed interface DownlinkMessage {
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(headIds, WireWriter::writeInt32)
           .writeList(standbyIds, WireWriter::writeInt32)
+          .writeInt8(standInPosition)
+          .writeBoolean(urgent)
           .toByteArray();
     }
   }
@@ -182,26 +211,34 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** Tells a standby what the edge knows of each lease, in the order of their turns. */
-  record LeaseRenewals(List<Renewal> renewals) implements DownlinkMessage {
+  /** Tells a standby which senders to watch, and what the edge knows of each. */
+  record ServiceEvidence(List<Entry> entries) implements DownlinkMessage {
+    public static final int MAX_ENTRY_COUNT = 3 * HeadAssignment.MAX_HEAD_COUNT;
     static final int TYPE_CODE = 30;
 
     /**
-     * When, on the turn clock, peers last heard a head at this position, and it last received.
+     * The evidence about one sender.
      *
-     * @param impaired whether its radio or its tower link has been silent since
+     * @param servedAtUs when, on the turn clock, its transmitter, receiver and tower link were all
+     *     last known to work, or 0 if never
+     * @param suspect whether its receiver or its tower link has been silent since
+     * @param successorId the standby that starts as soon as the sender misses a turn, or {@link
+     *     HeadAssignment#VACANT}
      */
-    public record Renewal(long witnessedAtUs, long receivingAtUs, boolean impaired) {
-      public long getServedAtUs() {
-        return Math.min(witnessedAtUs, receivingAtUs);
-      }
-    }
+    public record Entry(
+        int phoneId, int position, long servedAtUs, boolean suspect, int successorId) {}
 
-    static LeaseRenewals readFrom(WireReader reader) {
-      return new LeaseRenewals(
+    static ServiceEvidence readFrom(WireReader reader) {
+      return new ServiceEvidence(
           reader.readList(
-              HeadAssignment.MAX_HEAD_COUNT,
-              in -> new Renewal(1000 * in.readInt48(), 1000 * in.readInt48(), in.readBoolean())));
+              MAX_ENTRY_COUNT,
+              in ->
+                  new Entry(
+                      in.readInt32(),
+                      in.readUint8(),
+                      1000 * in.readInt48(),
+                      in.readBoolean(),
+                      in.readInt32())));
     }
 
     @Override
@@ -209,11 +246,13 @@ public sealed interface DownlinkMessage {
       return new WireWriter()
           .writeInt8(TYPE_CODE)
           .writeList(
-              renewals,
-              (out, renewal) ->
-                  out.writeInt48(Math.max(0, renewal.witnessedAtUs / 1000))
-                      .writeInt48(Math.max(0, renewal.receivingAtUs / 1000))
-                      .writeBoolean(renewal.impaired))
+              entries,
+              (out, entry) ->
+                  out.writeInt32(entry.phoneId)
+                      .writeInt8(entry.position)
+                      .writeInt48(entry.servedAtUs / 1000)
+                      .writeBoolean(entry.suspect)
+                      .writeInt32(entry.successorId))
           .toByteArray();
     }
   }

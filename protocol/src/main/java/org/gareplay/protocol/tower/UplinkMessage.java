@@ -148,9 +148,10 @@ public sealed interface UplinkMessage {
    *
    * @param stripedAtUs edge time of the newest tower symbols that it relays, or 0 if it got none
    * @param position its turn among {@code headCount}
-   * @param deputy whether it transmits without a lease
+   * @param standIn whether it transmits at the position of another head
    */
-  record HeadClaim(long stripedAtUs, int watchedMask, int position, int headCount, boolean deputy) {
+  record HeadClaim(
+      long stripedAtUs, int watchedMask, int position, int headCount, boolean standIn) {
     static @Nullable HeadClaim readFrom(WireReader reader) {
       int maxCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
       return reader.readBoolean()
@@ -167,7 +168,7 @@ public sealed interface UplinkMessage {
       writer.writeBoolean(claim != null);
       if (claim != null) {
         writer.writeInt64(claim.stripedAtUs).writeInt16(claim.watchedMask);
-        writer.writeInt8(claim.position).writeInt8(claim.headCount).writeBoolean(claim.deputy);
+        writer.writeInt8(claim.position).writeInt8(claim.headCount).writeBoolean(claim.standIn);
       }
       return writer;
     }

@@ -38,6 +38,22 @@ class EdgeFailoverTest {
     network.assertAllSegmentsFull(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 200000", "5, 100000"})
+  void shouldReplaceHeadsThatCrashWhileTheirBlockChangesEdge(int crashCount, long delayUs) {
+    List<TestPhone> heads = network.listHeads();
+    network.startLiveSegment();
+    preferred.originConnected = false;
+    network.runFor(300_000 + delayUs);
+    heads.subList(0, crashCount).forEach(head -> head.running = false);
+
+    network.runUntil(
+        () ->
+            network.listHeads().stream().filter(phone -> !heads.contains(phone)).count()
+                >= crashCount,
+        SECOND_US);
+  }
+
   @Test
   void shouldCountPhonesOnceWhileTheirFormerEdgeKeepsTheirSessions() {
     preferred.phonesConnected = false;
@@ -64,7 +80,7 @@ class EdgeFailoverTest {
   }
 
   @Test
-  void shouldReturnLeaseToHeadThatComesBackFromBackupAtOnce() {
+  void shouldReturnPositionToHeadThatComesBackFromBackupAtOnce() {
     List<Integer> headIds = preferred.listHeadIds();
     TestPhone head = network.phones.get(headIds.get(0));
     head.clearTraffic();

@@ -88,6 +88,19 @@ class FalseReportTest {
   }
 
   @Test
+  void shouldSendNoStripeToStandbyThatClaimsToStandInForServingHead() {
+    TestPhone forger =
+        network.phones.stream().filter(TestPhone::isStandby).findFirst().orElseThrow();
+    forger.uplinkFilter =
+        HeartbeatEdits.replaceClaim(new UplinkMessage.HeadClaim(0, 0, 0, 5, true));
+    network.streamSegments(3);
+
+    assertThat(edge.getCounter("head_takeovers")).isPositive();
+    assertThat(forger.getTowerVideoBytes()).isZero();
+    assertThat(edge.listHeadIds()).contains(head.id).doesNotContain(forger.id);
+  }
+
+  @Test
   void shouldKeepPenaltyOfFailedHeadThatEnrolsAgain() {
     head.transmitFilter = frame -> null;
     head.batteryLevel = 1;

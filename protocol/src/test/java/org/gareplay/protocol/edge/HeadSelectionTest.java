@@ -71,7 +71,7 @@ class HeadSelectionTest {
 
     assertThat(countTransmittingReplacements()).isOne();
 
-    // Only silence that outlasts a stall of the tower ends the lease.
+    // Only silence that outlasts a stall of the tower ends the term.
     network.runFor(SECOND_US / 4);
     assertThat(edge.removals).as(kind).containsExactly(new TestEdge.Removal(head.id, false));
   }
@@ -91,7 +91,7 @@ class HeadSelectionTest {
   }
 
   @Test
-  void shouldStartAnotherHeadForOneThatCrashesBesideItsDeputy() {
+  void shouldStartAnotherHeadForOneThatCrashesBesideItsStandIn() {
     network.startLiveSegment();
     head.stallTower(SECOND_US);
     network.runUntil(() -> countTransmittingReplacements() == 1, SECOND_US);
@@ -103,7 +103,7 @@ class HeadSelectionTest {
   }
 
   @Test
-  void shouldStartAnotherHeadForDeputyThatCrashesBeforeItsDismissal() {
+  void shouldStartAnotherHeadForStandInThatCrashesBeforeItsDismissal() {
     network.startLiveSegment();
     head.stallTower(SECOND_US);
     network.runFor(SECOND_US);
@@ -222,7 +222,7 @@ class HeadSelectionTest {
 
     network.runFor(SECOND_US / 2);
     assertThat(edge.listHeadIds()).contains(expected.id);
-    // A standby that only transmits is better than the head, and may hold the lease meanwhile.
+    // A standby that only transmits is better than the head, and may hold the position meanwhile.
     assertThat(edge.listFailedHeadIds()).startsWith(head.id).hasSizeLessThanOrEqualTo(2);
   }
 
@@ -299,7 +299,7 @@ class HeadSelectionTest {
 
     assertThat(earlyCount).isLessThanOrEqualTo(3 * HEAD_COUNT);
     assertThat(edge.listFailedHeadIds()).hasSizeLessThanOrEqualTo(earlyCount + HEAD_COUNT);
-    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class))
+    assertThat(network.listBroadcasts(FrameBody.ServiceReport.class))
         .hasSizeLessThan(10 * (HEAD_COUNT + STANDBY_COUNT));
   }
 

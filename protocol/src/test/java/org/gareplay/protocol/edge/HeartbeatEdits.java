@@ -21,6 +21,11 @@ final class HeartbeatEdits {
     return editHeartbeats(old -> copyHeartbeat(old, old.receivedUpToUs(), old.polluterId(), peers));
   }
 
+  static UnaryOperator<UplinkMessage> replaceClaim(UplinkMessage.HeadClaim claim) {
+    return editHeartbeats(
+        old -> copyHeartbeat(old, old.receivedUpToUs(), old.polluterId(), old.peers(), claim));
+  }
+
   static UnaryOperator<UplinkMessage> replaceByPings() {
     return message ->
         message instanceof Heartbeat heartbeat
@@ -36,6 +41,15 @@ final class HeartbeatEdits {
 
   private static Heartbeat copyHeartbeat(
       Heartbeat old, long receivedUpToUs, int polluterId, List<UplinkMessage.PeerReport> peers) {
+    return copyHeartbeat(old, receivedUpToUs, polluterId, peers, old.claim());
+  }
+
+  private static Heartbeat copyHeartbeat(
+      Heartbeat old,
+      long receivedUpToUs,
+      int polluterId,
+      List<UplinkMessage.PeerReport> peers,
+      UplinkMessage.HeadClaim claim) {
     return new Heartbeat(
         old.sentAtUs(),
         old.clockUs(),
@@ -46,6 +60,6 @@ final class HeartbeatEdits {
         old.silenceMs(),
         peers,
         old.comparisons(),
-        old.claim());
+        claim);
   }
 }

@@ -97,7 +97,7 @@ class ReplacementSupplyTest {
   }
 
   @Test
-  void shouldStripeToDeputiesWhileAllHoldersAreSilent() {
+  void shouldStripeToStandInsWhileAllHoldersAreSilent() {
     heads.forEach(head -> head.towerConnected = false);
     network.runFor(SECOND_US / 2);
     network.origin.publishSegment(network.origin.captureSegment());
@@ -177,15 +177,24 @@ class ReplacementSupplyTest {
   }
 
   @Test
-  void shouldDismissSurplusDeputiesOnceOneOfThemHoldsTheLease() {
+  void shouldDismissSurplusStandInsOnceOneOfThemServes() {
     addLongLossBurst();
     network.startLiveSegment();
-    network.phones.forEach(
-        phone -> phone.receiveFilter = frame -> !(frame.body() instanceof FrameBody.LeaseReport));
+    network.dropStandInAppointments();
+    network.phones.stream()
+        .filter(phone -> !heads.contains(phone))
+        .forEach(
+            phone ->
+                phone.receiveFilter =
+                    frame -> heads.contains(network.phones.get(frame.senderId())));
     heads.get(0).transmitFilter = frame -> null;
     network.runUntil(() -> network.listHeads().size() > 6, SECOND_US);
 
-    network.runUntil(() -> network.listHeads().size() == 5, SECOND_US / 2);
+    // The mute head keeps its position until its fault has outlasted the observed bursts.
+    network.runUntil(
+        () -> network.listHeads().stream().filter(phone -> phone != heads.get(0)).count() == 5,
+        SECOND_US / 2);
+    network.runUntil(() -> network.listHeads().size() == 5, SECOND_US);
   }
 
   @Test

@@ -129,7 +129,7 @@ class ScarceCandidateTest {
   }
 
   @Test
-  void shouldAppointNoDeputyForFormerHolderThatStallsAfterItsStepDown() {
+  void shouldAppointNoStandInForFormerHolderThatStallsAfterItsStepDown() {
     startStream(12);
     TestPhone former = heads.get(0);
     network.startLiveSegment();
@@ -140,7 +140,7 @@ class ScarceCandidateTest {
     former.stallTower(SECOND_US - 10_000);
     network.runFor(2 * SECOND_US);
 
-    assertThat(edge.getCounter("head_failures_substitute")).isZero();
+    assertThat(edge.countStandIns()).isZero();
   }
 
   @Test
@@ -199,10 +199,10 @@ class ScarceCandidateTest {
     heads.get(0).transmitFilter = frame -> null;
     members.forEach(phone -> phone.transmitFilter = frame -> null);
     network.streamSegments(3);
-    long takeoverCount = edge.getCounter("head_takeovers");
+    long takeoverCount = edge.countStandIns();
     assertThat(takeoverCount).isPositive();
     network.streamSegments(3);
-    assertThat(edge.getCounter("head_takeovers")).isEqualTo(takeoverCount);
+    assertThat(edge.countStandIns()).isEqualTo(takeoverCount);
     assertThat(edge.listFailedHeadIds()).isEmpty();
   }
 }

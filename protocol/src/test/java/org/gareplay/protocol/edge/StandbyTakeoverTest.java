@@ -120,7 +120,7 @@ class StandbyTakeoverTest {
     startStream(15);
     network.runFor(5 * SECOND_US);
 
-    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class)).isEmpty();
+    assertThat(network.listBroadcasts(FrameBody.ServiceReport.class)).isEmpty();
   }
 
   @Test
@@ -132,7 +132,7 @@ class StandbyTakeoverTest {
     network.phones.forEach(TestPhone::clearTraffic);
     network.runFor(5 * SECOND_US);
 
-    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class)).isEmpty();
+    assertThat(network.listBroadcasts(FrameBody.ServiceReport.class)).isEmpty();
     assertThat(network.listHeads()).isEqualTo(heads);
   }
 
@@ -145,7 +145,9 @@ class StandbyTakeoverTest {
         20_000,
         () -> {
           int ageMs = 800 + (int) (network.getNowUs() - startUs) / 1000;
-          FrameBody report = new FrameBody.LeaseReport(0, false, List.of(ageMs, 0, 0, 0, 0));
+          FrameBody report =
+              new FrameBody.ServiceReport(
+                  0, false, List.of(new FrameBody.ServiceReport.Age(head.id, ageMs)));
           byte[] frame =
               new Frame(head.id, 0, true, 15, (int) network.getNowUs(), report).toBytes();
           standbys.forEach(standby -> standby.receiveBytes(frame));

@@ -220,7 +220,10 @@ class ForgedFrameTest {
         20_000,
         () -> {
           broadcastAs(head, new FrameBody.Data(1, new byte[12], 0, 12));
-          broadcastAs(head, new FrameBody.LeaseReport(position, false, List.of(0, 0, 0, 0, 0)));
+          broadcastAs(
+              head,
+              new FrameBody.ServiceReport(
+                  position, false, List.of(new FrameBody.ServiceReport.Age(head.id, 0))));
         });
     return head;
   }

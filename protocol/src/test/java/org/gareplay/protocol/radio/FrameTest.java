@@ -52,7 +52,9 @@ class FrameTest {
             "05",
             "0001 0000004d 00000005 0003 00 ff 07"),
         arguments(
-            new FrameBody.LeaseReport(-1, true, List.of(700, 5)), "10", "ff 01 0002 02bc 0005"),
+            new FrameBody.ServiceReport(-1, true, List.of(new FrameBody.ServiceReport.Age(7, 700))),
+            "10",
+            "ff 01 0001 00000007 02bc"),
         arguments(
             new FrameBody.Probe(List.of(new FrameBody.Probe.Level(9, -2))),
             "11",

@@ -24,6 +24,7 @@ public final class TestEdge implements EdgeHost {
 
   public EdgeNode node;
   public final List<Removal> removals = new ArrayList<>();
+
   public final List<SegmentId> originFetches = new ArrayList<>();
 
   /** The cuts that the edge has sent to the origin, by batch. */
@@ -82,6 +83,11 @@ public final class TestEdge implements EdgeHost {
   /** Returns the heads that were removed as faulty, in order. */
   public List<Integer> listFailedHeadIds() {
     return removals.stream().filter(removal -> !removal.planned()).map(Removal::phoneId).toList();
+  }
+
+  /** Returns how many stand-ins the edge has appointed, or has seen start by themselves. */
+  public long countStandIns() {
+    return getCounter("head_stand_ins") + getCounter("head_takeovers");
   }
 
   public long getCounter(String name) {

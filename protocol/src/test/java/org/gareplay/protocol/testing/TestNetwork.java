@@ -19,6 +19,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
 
@@ -193,6 +194,18 @@ public final class TestNetwork {
   public void startLiveSegment() {
     origin.publishSegment(origin.captureSegment());
     runFor(SECOND_US / 5);
+  }
+
+  /** Drops the edge's appointments of stand-ins, so that only the standbys' own starts remain. */
+  public void dropStandInAppointments() {
+    interceptor =
+        (link, bytes) ->
+            link == Link.DOWNLINK
+                    && DownlinkMessage.parseMessage(bytes)
+                        instanceof DownlinkMessage.HeadAssignment assignment
+                    && assignment.standInPosition() >= 0
+                ? List.of()
+                : List.of(bytes);
   }
 
   /** Advances in steps of 1 ms until {@code condition} holds; fails after {@code timeoutUs}. */

@@ -67,6 +67,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public final List<Failure> failures = new ArrayList<>();
   public final List<String> failedRequests = new ArrayList<>();
   public int keyExpiryCount;
+  public int ownStartCount;
   public boolean acceptingRequestedVideo = true;
   public boolean checksOutcomeOrder = true;
 
@@ -429,6 +430,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   @Override
   public void onCatalogueChanged(ClipEntry clip) {
     catalogueChanges.add(clip);
+  }
+
+  @Override
+  public void onHeadReplaced(int replacedPhoneId) {
+    ownStartCount++;
   }
 
   @Override

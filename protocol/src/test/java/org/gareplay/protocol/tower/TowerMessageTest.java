@@ -105,9 +105,9 @@ class TowerMessageTest {
             "07 0000000000000001 0000000000000002 02 00 0003 0001 0001 09"),
         arguments(new DownlinkMessage.ProbeRequest(), "1f"),
         arguments(
-            new DownlinkMessage.LeaseRenewals(
-                List.of(new DownlinkMessage.LeaseRenewals.Renewal(7000, 9000, true))),
-            "1e 0001 000000000007 000000000009 01"),
+            new DownlinkMessage.ServiceEvidence(
+                List.of(new DownlinkMessage.ServiceEvidence.Entry(3, 4, 7000, true, 9))),
+            "1e 0001 00000003 04 000000000007 01 00000009"),
         arguments(
             new DownlinkMessage.HeadAssignment(
                 new ClusterSchedule(
@@ -120,9 +120,11 @@ class TowerMessageTest {
                     48,
                     new SpareAirtime(30, 800)),
                 List.of(9, DownlinkMessage.HeadAssignment.VACANT),
-                List.of(7)),
+                List.of(7),
+                1,
+                true),
             "04 0005 00001000 0002 0001 0003 18 fd 8001 30 1e 0320"
-                + "0002 00000009 ffffffff 0001 00000007"),
+                + "0002 00000009 ffffffff 0001 00000007 01 01"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
             "05 00000060" + Hex.toHexString(record.getBytes()) + "03"),

@@ -25,9 +25,7 @@ final class SavedTransfer {
   /** Until it is measured, the downlink is assumed to carry one stream. */
   private static final int ASSUMED_KBPS = 4000;
 
-  /**
-   * A relay's lease depends on its downlink, so it starts at this rate, and doubles each second.
-   */
+  /** A relay's role depends on its downlink, so it starts at this rate, and doubles each second. */
   private static final double RELAY_START_KBPS = 1500;
 
   /** The share of a relay's downlink that stripes and saved video use together. */
@@ -36,7 +34,7 @@ final class SavedTransfer {
   /** A burst is long against the jitter of the link, so that the phone can measure its rate. */
   private static final long BURST_US = 250_000;
 
-  /** Stripes wait for a burst, and the lease renewals too. */
+  /** Stripes wait for a burst, and control messages too. */
   private static final long RELAY_BURST_US = 120_000;
 
   private static final class Request {

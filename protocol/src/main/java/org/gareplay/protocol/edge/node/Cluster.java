@@ -3,33 +3,33 @@ package org.gareplay.protocol.edge.node;
 import java.util.Map;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.coordinator.Load;
-import org.gareplay.protocol.edge.lease.HeadLeases;
+import org.gareplay.protocol.edge.roster.ClusterRoster;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** Connects the leases and the scheduler of one seat block. */
+/** Connects the roster and the scheduler of one seat block. */
 public final class Cluster {
-  final HeadLeases leases;
+  final ClusterRoster roster;
   final ClusterScheduler scheduler;
   private final int block;
 
-  public Cluster(int block, HeadLeases leases, ClusterScheduler scheduler) {
+  public Cluster(int block, ClusterRoster roster, ClusterScheduler scheduler) {
     this.block = block;
-    this.leases = leases;
+    this.roster = roster;
     this.scheduler = scheduler;
-    leases.setLossListener(scheduler::onHeadLost);
+    roster.setLossListener(scheduler::onHeadLost);
   }
 
   void removeSession(long nowUs, Session session, boolean planned) {
-    leases.removeSession(nowUs, session, planned);
+    roster.removeSession(nowUs, session, planned);
     scheduler.onSessionRemoved(nowUs, session);
   }
 
   void onStatus(long nowUs, Session session) {
-    UplinkMessage.HeadClaim adopted = leases.onStatus(nowUs, session);
+    UplinkMessage.HeadClaim adopted = roster.onStatus(nowUs, session);
     if (adopted != null) {
       scheduler.onHeadAdopted(nowUs, adopted);
     }
@@ -40,7 +40,7 @@ public final class Cluster {
     scheduler.updateDemand(nowUs);
     ClusterSchedule schedule = scheduler.getSchedule();
     if (schedule != null) {
-      leases.updateHeads(nowUs, headCount, schedule);
+      roster.updateHeads(nowUs, headCount, schedule);
     }
   }
 
@@ -49,8 +49,8 @@ public final class Cluster {
     Load load = scheduler.getLoad();
     return new EdgeStatus.Cluster(
         block,
-        leases.getSessions().size(),
-        leases.listHeadIds(),
+        roster.getSessions().size(),
+        roster.listHeadIds(),
         schedule == null ? 0 : schedule.rate().getMbps(),
         load == null ? 0 : load.redundancy(),
         load == null ? 0 : load.airtimeDemand(),

@@ -285,7 +285,7 @@ public final class Edge implements EdgeNode {
       session.onHeartbeat(nowUs, heartbeat);
       // Video that was queued in the same microsecond as the time reply may follow it.
       recordContact(nowUs, session, heartbeat.receivedUpToUs() - 1);
-      cluster.leases.onHeartbeat(nowUs, session, heartbeat);
+      cluster.roster.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RelayReport report) {
       cluster.scheduler.onRelayReport(nowUs, session, report);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
@@ -308,7 +308,7 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.ChecksumRequest request) {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request
-        && cluster.leases.isHead(session)) {
+        && cluster.roster.isHead(session)) {
       cluster.scheduler.onStripeRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.DeliveryReport report) {
       cluster.scheduler.onDeliveryReport(nowUs, session, report);
@@ -413,7 +413,7 @@ public final class Edge implements EdgeNode {
       return;
     }
     if (nowUs - nextTickUs > STALL_US) {
-      sector.getClusters().forEach(cluster -> cluster.leases.resetEvidence(nowUs));
+      sector.getClusters().forEach(cluster -> cluster.roster.resetEvidence(nowUs));
     }
     nextTickUs = nowUs + TICK_US;
     scheduler.updateSchedule(nowUs);
@@ -422,7 +422,7 @@ public final class Edge implements EdgeNode {
       sector.reviewSessions(nowUs);
     }
     for (Cluster cluster : sector.getClusters()) {
-      if (cluster.leases.replaceSlowHeads(nowUs)) {
+      if (cluster.roster.replaceSlowHeads(nowUs)) {
         tower.discardEstimate();
       }
     }
@@ -480,7 +480,7 @@ public final class Edge implements EdgeNode {
     List<PlaybackLedger.Viewer> viewers = new ArrayList<>();
     for (Cluster cluster : sector.getClusters()) {
       Map<Outcome, Double> viewerCounts = new EnumMap<>(Outcome.class);
-      for (Session session : cluster.leases.getSessions()) {
+      for (Session session : cluster.roster.getSessions()) {
         viewers.add(session.viewer);
         session.viewer.addRecentShares(viewerCounts);
       }

@@ -18,8 +18,8 @@ import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.DownloaderShares;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.lease.Head;
-import org.gareplay.protocol.edge.lease.HeadLeases;
+import org.gareplay.protocol.edge.roster.ClusterRoster;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.session.Downlink;
@@ -131,7 +131,7 @@ final class Sector {
     List<Head> heads = new ArrayList<>();
     clusters
         .values()
-        .forEach(cluster -> heads.addAll(Head.listUnblocked(cluster.leases.getHeads())));
+        .forEach(cluster -> heads.addAll(Head.listUnblocked(cluster.roster.getHeads())));
     return heads;
   }
 
@@ -160,19 +160,19 @@ final class Sector {
     sessionsByPhoneId.put(session.phoneId, session);
     clusters
         .computeIfAbsent(status.block(), block -> createCluster(nowUs, block))
-        .leases
+        .roster
         .addSession(session);
     updateBudgets(nowUs);
     return session;
   }
 
   private Cluster createCluster(long nowUs, int block) {
-    HeadLeases leases = new HeadLeases(host, downlink, downloaders, counters, nowUs);
+    ClusterRoster roster = new ClusterRoster(host, downlink, downloaders, counters, nowUs);
     ClusterScheduler clusterScheduler =
         new ClusterScheduler(
-            block, catalogue, downlink, downloaders, random, counters, scheduler, leases);
+            block, catalogue, downlink, downloaders, random, counters, scheduler, roster);
     scheduler.addCluster(nowUs, block, clusterScheduler);
-    Cluster cluster = new Cluster(block, leases, clusterScheduler);
+    Cluster cluster = new Cluster(block, roster, clusterScheduler);
     clustersByBlock[block] = cluster;
     return cluster;
   }
@@ -182,7 +182,7 @@ final class Sector {
     cluster.removeSession(nowUs, session, planned);
     sessionsByConnectionId.remove(session.connectionId);
 
-    if (cluster.leases.getSessions().isEmpty()) {
+    if (cluster.roster.getSessions().isEmpty()) {
       clusters.remove(session.getStatus().block());
       clustersByBlock[session.getStatus().block()] = null;
       scheduler.removeCluster(session.getStatus().block());
@@ -191,18 +191,18 @@ final class Sector {
 
   /** Ends an enrolment. A head that fails back or leaves a stale edge takes its cluster along. */
   void onLeave(long nowUs, Session session, UplinkMessage.Leave leave, boolean stale) {
-    HeadLeases leases = getCluster(session).leases;
+    ClusterRoster roster = getCluster(session).roster;
     boolean wholeCluster =
-        leases.isHead(session)
+        roster.isHead(session)
             && leave.choice() >= 0
             && (stale || (leave.choice() == 0 && !isPreferredEdge(session.getStatus().block())));
     for (Session leaving :
-        wholeCluster ? new ArrayList<>(leases.getSessions()) : Collections.singletonList(session)) {
+        wholeCluster ? new ArrayList<>(roster.getSessions()) : Collections.singletonList(session)) {
       if (leaving != session) {
         redirectTimesUs.put(leaving.connectionId, nowUs);
         downlink.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect(leave.choice()));
       }
-      boolean transferred = wholeCluster && leases.isHead(leaving);
+      boolean transferred = wholeCluster && roster.isHead(leaving);
       removeSession(nowUs, leaving, true);
       if (transferred) {
         downloaders.transferDownload(leaving.phoneId);
@@ -219,18 +219,18 @@ final class Sector {
     double totalLimit = 0;
     int unsuppliedCount = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
-      HeadLeases leases = entry.getValue().leases;
+      ClusterRoster roster = entry.getValue().roster;
       double share = getDownloaderShare(shares, entry.getKey());
       totalLimit += share;
-      unsuppliedCount += leases.isAwaitingFirstHead() ? 1 : 0;
-      limit += leases.getUsableShare(nowUs, share);
-      settledLimit += leases.isSettled(nowUs) ? share : 0;
+      unsuppliedCount += roster.isAwaitingFirstHead() ? 1 : 0;
+      limit += roster.getUsableShare(nowUs, share);
+      settledLimit += roster.isSettled(nowUs) ? share : 0;
       entry
           .getValue()
           .scheduler
           .setTopUpSlotCount(
               (int)
-                  Math.max(0, DownloaderBudget.getOptionalLimit(share) - leases.getHeads().size()));
+                  Math.max(0, DownloaderBudget.getOptionalLimit(share) - roster.getHeads().size()));
     }
     downloaders.setLimits(limit, settledLimit);
     downloaders.setTotalLimit(totalLimit);
@@ -249,8 +249,16 @@ final class Sector {
     downloaders.expireDownloaders(nowUs);
     Map<Integer, Integer> headCounts = planHeadCounts(nowUs);
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
-      entry.getValue().leases.setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()));
-      entry.getValue().updateHeads(nowUs, Objects.requireNonNull(headCounts.get(entry.getKey())));
+      List<Integer> senderIds = owners.listRecentSenderIds(nowUs, entry.getKey());
+      entry
+          .getValue()
+          .roster
+          .setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()), senderIds);
+      entry
+          .getValue()
+          .updateHeads(
+              nowUs,
+              Math.max(Objects.requireNonNull(headCounts.get(entry.getKey())), senderIds.size()));
     }
     owners.sendDueReport(nowUs, clusters);
   }
@@ -275,10 +283,10 @@ final class Sector {
       headCounts.put(block, headCount);
       freeCount += optionalCount - headCount;
       boolean slow = entry.getValue().scheduler.needsFurtherDownlink(nowUs, headCount);
-      entry.getValue().leases.setDownlinkLimited(slow);
+      entry.getValue().roster.setDownlinkLimited(slow);
       if (slow) {
         slowBlocks.add(block);
-        for (Head head : entry.getValue().leases.getHeads()) {
+        for (Head head : entry.getValue().roster.getHeads()) {
           awaitedHeadCount += head.supplied || head.session.isVisitor() ? 0 : 1;
         }
       }
@@ -331,7 +339,7 @@ final class Sector {
             block, slotCount, (double) preferredBlockCount / preferredClusterCount)
         : Math.min(
             division.getSlotCount(block, slotCount, 1),
-            2.0 * Objects.requireNonNull(clusters.get(block)).leases.getSessions().size());
+            2.0 * Objects.requireNonNull(clusters.get(block)).roster.getSessions().size());
   }
 
   /** Expires silent sessions, and reviews the demand. */

@@ -13,8 +13,8 @@ import org.gareplay.protocol.edge.admission.RemoteSupply;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.coordinator.BlockReport;
 import org.gareplay.protocol.edge.coordinator.Load;
-import org.gareplay.protocol.edge.lease.Head;
-import org.gareplay.protocol.edge.lease.HeadLeases;
+import org.gareplay.protocol.edge.roster.ClusterRoster;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -44,7 +44,7 @@ public final class ClusterScheduler {
   private final DownloaderBudget downloaders;
 
   private final SectorScheduler sector;
-  private final HeadLeases leases;
+  private final ClusterRoster roster;
   private final HeadLinks links;
   private final ShareCutter cutter;
   private final Striper striper;
@@ -68,19 +68,19 @@ public final class ClusterScheduler {
       SplittableRandom random,
       Counters counters,
       SectorScheduler sector,
-      HeadLeases leases) {
+      ClusterRoster roster) {
     this.block = block;
     this.catalogue = catalogue;
     this.downloaders = downloaders;
 
     this.sector = sector;
-    this.leases = leases;
-    links = new HeadLinks(leases.getHeads());
+    this.roster = roster;
+    links = new HeadLinks(roster.getHeads());
     cutter = new ShareCutter(random);
     striper = new Striper(downlink, counters, links);
-    live = new LiveSupply(block, catalogue, counters, sector.getChoices(), leases, links);
-    saved = new SavedSupply(catalogue, counters, leases.getHeads(), links, cutter);
-    remoteSupply = new RemoteSupply(downlink, downloaders, random, counters, leases.getSessions());
+    live = new LiveSupply(block, catalogue, counters, sector.getChoices(), roster, links);
+    saved = new SavedSupply(catalogue, counters, roster.getHeads(), links, cutter);
+    remoteSupply = new RemoteSupply(downlink, downloaders, random, counters, roster.getSessions());
   }
 
   void setPart(long nowUs, ClusterPart update) {
@@ -126,8 +126,8 @@ public final class ClusterScheduler {
     return new BlockReport(
         block,
         current.zone().measuredFromUs(),
-        leases.getSessions().size(),
-        leases.getHeads().size(),
+        roster.getSessions().size(),
+        roster.getHeads().size(),
         live.getWatchedMask(),
         live.getDemand().getViewerCounts(),
         links.getHearing(),
@@ -137,8 +137,8 @@ public final class ClusterScheduler {
                 sector.getAllowanceKbps(current), links.getDownlinkKbps(nowUs, regularHeadCount)),
         topUpSlotCount,
         remoteGroup,
-        saved.isDownlinkLimited(nowUs) && leases.getSessions().size() > 1,
-        leases.getSessions().stream()
+        saved.isDownlinkLimited(nowUs) && roster.getSessions().size() > 1,
+        roster.getSessions().stream()
             .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
             .map(session -> session.getStatus().ticket().block())
             .collect(Collectors.toList()),
@@ -146,7 +146,7 @@ public final class ClusterScheduler {
   }
 
   long takeConfirmedBytes(long nowUs) {
-    return striper.takeConfirmedBytes(nowUs, leases.getHeads());
+    return striper.takeConfirmedBytes(nowUs, roster.getHeads());
   }
 
   long getWindowBytes() {
@@ -168,7 +168,7 @@ public final class ClusterScheduler {
   }
 
   public void onRelayReport(long nowUs, Session session, UplinkMessage.RelayReport report) {
-    Head head = leases.findHead(session.phoneId);
+    Head head = roster.findHead(session.phoneId);
     if (head != null) {
       HeadLink link = links.openLink(head);
       ledger.addTransmissions(nowUs, report.epoch(), link.addReport(report), link.getRoundShare());
@@ -176,7 +176,7 @@ public final class ClusterScheduler {
   }
 
   public void onHearingReport(Session session, UplinkMessage.HearingReport report) {
-    Head head = leases.findHead(session.phoneId);
+    Head head = roster.findHead(session.phoneId);
     if (head != null) {
       links.addHearing(head, report);
     }
@@ -208,7 +208,7 @@ public final class ClusterScheduler {
   }
 
   private boolean canStripe(long nowUs, List<HeadLink> senders) {
-    return leases.isReady(nowUs) && senders.stream().anyMatch(link -> link.head.supplied);
+    return roster.isReady(nowUs) && senders.stream().anyMatch(link -> link.head.supplied);
   }
 
   public void onStripeRequest(long nowUs, Session session, UplinkMessage.StripeRequest request) {
@@ -292,9 +292,7 @@ public final class ClusterScheduler {
   }
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
-    for (Head head : leases.getHeads()) {
-      striper.copyShares(nowUs, head);
-    }
+
     ClusterPart current = part;
     if (current == null || !hasWork(current)) {
       return;
@@ -363,12 +361,12 @@ public final class ClusterScheduler {
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */
   public void reviewRemoteSupply(long nowUs) {
     // The sum visits every cluster, and only a cluster with remote phones uses it.
-    boolean remote = leases.getSessions().stream().anyMatch(Session::isRemote);
+    boolean remote = roster.getSessions().stream().anyMatch(Session::isRemote);
     remoteSupply.reviewSuppliers(
         nowUs,
         remote ? sector.getSpareKbps() + remoteSupply.getSuppliedKbps() : 0,
         this::getRelayedMbps,
-        leases::isHead);
+        roster::isHead);
   }
 
   private double getRelayedMbps(Session session) {
@@ -388,7 +386,7 @@ public final class ClusterScheduler {
         && catalogue.isLive(nowUs, segment)
         && live.isWhole(segment)) {
       ledger.addTopUp(nowUs, session.phoneId);
-      if (!leases.isHead(session)) {
+      if (!roster.isHead(session)) {
         remoteSupply.onLiveRequest(nowUs, session, segment);
       }
     }
@@ -402,7 +400,7 @@ public final class ClusterScheduler {
 
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */
   public double getUnicastMbps() {
-    return leases.getSessions().stream()
+    return roster.getSessions().stream()
         .mapToDouble(session -> sector.getMbps(session.getStatus().streamId(), 0))
         .sum();
   }

@@ -3,7 +3,7 @@ package org.gareplay.protocol.edge.schedule;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.time.FailoverBudget;
@@ -92,7 +92,7 @@ final class HeadLink {
               : current
                   .schedule()
                   .listTurns(
-                      Math.max(0, current.headIds().indexOf(head.session.phoneId)),
+                      Math.max(0, current.getPosition(head.session.phoneId)),
                       current.headIds().size());
     }
     return !turns.isEmpty();
@@ -214,8 +214,7 @@ final class HeadLink {
 
   /** Returns whether more bytes would only queue in the tower, ahead of the next key layer. */
   boolean isLagging(long nowUs) {
-    return head.findCopySession() == null
-        && head.getQueueDelayUs(nowUs) > MAX_QUEUE_US + head.session.roundTrip.getMinimumUs();
+    return head.getQueueDelayUs(nowUs) > MAX_QUEUE_US + head.session.roundTrip.getMinimumUs();
   }
 
   private long getJitterUs() {

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.lease.HeadLeases;
+import org.gareplay.protocol.edge.roster.ClusterRoster;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
@@ -23,7 +23,7 @@ final class LiveSupply {
   private final ContentCatalogue catalogue;
   private final Counters counters;
   private final RenditionChoices choices;
-  private final HeadLeases leases;
+  private final ClusterRoster roster;
   private final HeadLinks links;
   private final StreamDemand demand = new StreamDemand();
 
@@ -43,13 +43,13 @@ final class LiveSupply {
       ContentCatalogue catalogue,
       Counters counters,
       RenditionChoices choices,
-      HeadLeases leases,
+      ClusterRoster roster,
       HeadLinks links) {
     this.block = block;
     this.catalogue = catalogue;
     this.counters = counters;
     this.choices = choices;
-    this.leases = leases;
+    this.roster = roster;
     this.links = links;
   }
 
@@ -70,7 +70,7 @@ final class LiveSupply {
     if (demandChanged) {
       demandChanged = false;
       behind = true;
-      demand.updateDemand(nowUs, catalogue.getDirectory(), leases.getSessions());
+      demand.updateDemand(nowUs, catalogue.getDirectory(), roster.getSessions());
     }
   }
 
@@ -120,7 +120,7 @@ final class LiveSupply {
       double share = Math.max(MIN_CATCH_UP_SHARE, 1 - part.zone().load().airtimeDemand());
       startedAtUs =
           Math.max(
-              leases.getHandedOverAtUs(),
+              roster.getHandedOverAtUs(),
               nowUs - (long) (1000 * catalogue.getDirectory().playoutDelayMs() * share));
     }
     List<ContentCatalogue.Entry> entries = new ArrayList<>();
@@ -134,7 +134,7 @@ final class LiveSupply {
       stripedSequences.put(streamId, generation.sequence());
       if (!info.keyLayer() && !isWhole(info.segment())) {
         counters.increment("dependent_generations_shed");
-      } else if (generation.receivedAtUs() > Math.max(startedAtUs, leases.getHandedOverAtUs())) {
+      } else if (generation.receivedAtUs() > Math.max(startedAtUs, roster.getHandedOverAtUs())) {
         entries.add(generation.entry());
       }
     }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.wire.Counters;

@@ -1,11 +1,10 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.roster.Head;
 
 /**
  * Frames of one generation that a cluster is to transmit.
@@ -52,11 +51,5 @@ record Share(
         recodedCount,
         0,
         holders);
-  }
-
-  /** Returns the broadcasts of its record alone. */
-  Share dropFrames() {
-    return new Share(
-        createdAtUs, entry, purpose, Collections.emptyList(), 0, broadcastCount, holders);
   }
 }

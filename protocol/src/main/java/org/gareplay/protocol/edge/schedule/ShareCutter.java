@@ -18,7 +18,7 @@ import org.gareplay.protocol.edge.coordinator.Allocation;
 import org.gareplay.protocol.edge.coordinator.Delivery;
 import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
-import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;

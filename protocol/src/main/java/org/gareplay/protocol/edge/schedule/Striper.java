@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.SendWindow;
 import org.gareplay.protocol.edge.session.Session;
@@ -45,7 +45,6 @@ final class Striper {
     final Head head;
     final long sentAtUs;
     final Share share;
-    boolean copied;
 
     SentShare(Head head, long sentAtUs, Share share) {
       this.head = head;
@@ -67,7 +66,7 @@ final class Striper {
   /** The broadcasts of each record that wait for a head. */
   private final Map<SignedRecord, Integer> pendingRecords = new LinkedHashMap<>();
 
-  /** Shares wait here for the tower, in whose queue they would delay every lease renewal. */
+  /** Shares wait here for the tower, in whose queue they would delay every control message. */
   private final List<Share> pending = new ArrayList<>();
 
   private long towerBusyUntilUs = Times.NEVER_US;
@@ -316,32 +315,6 @@ final class Striper {
     return CodedSymbolSupplier.takeSymbols(share.symbols());
   }
 
-  /** Copies the live shares that {@code head} has not transmitted, if a standby awaits them. */
-  void copyShares(long nowUs, Head head) {
-    Session receiver = head.findCopySession();
-    if (receiver == null) {
-      return;
-    }
-    for (SentShare sent : history) {
-      Share share = sent.share;
-      if (sent.head == head
-          && !sent.copied
-          && sent.sentAtUs >= Math.max(head.transmittedUpToUs, nowUs - HISTORY_US)) {
-        sent.copied = true;
-        window.addTransfer(nowUs, receiver, share.getSuppliedBytes());
-        downlink.sendRecord(receiver, share.entry().record, 0);
-        downlink.sendStripe(
-            receiver,
-            new DownlinkMessage.Stripe(
-                share.entry().info.id(),
-                nowUs,
-                true,
-                share.symbols().size() + share.recodedCount(),
-                encodeSymbols(share)));
-      }
-    }
-  }
-
   /** Returns the bytes of the symbols that heads have confirmed since the previous call. */
   long takeConfirmedBytes(long nowUs, List<Head> heads) {
     return window.updateWindow(
@@ -375,7 +348,7 @@ final class Striper {
 
   private static boolean containsSession(List<HeadLink> senders, Session session) {
     for (HeadLink link : senders) {
-      if (link.head.getDeliveringSession() == session) {
+      if (link.head.session == session) {
         return true;
       }
     }
@@ -430,8 +403,7 @@ final class Striper {
     }
     for (SentShare sent : history) {
       if (sent.head == head && sent.sentAtUs >= head.transmittedUpToUs) {
-        pending.add(
-            sent.copied && head.areCopiesTransmitted() ? sent.share.dropFrames() : sent.share);
+        pending.add(sent.share);
       }
     }
   }

@@ -1,7 +1,7 @@
 package org.gareplay.protocol.edge.schedule;
 
 import java.util.List;
-import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.time.Times;
 
 /**

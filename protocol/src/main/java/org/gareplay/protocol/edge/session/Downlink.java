@@ -105,7 +105,7 @@ public final class Downlink {
   /** Sends a stripe as several short messages; the last one carries the quota of recoded frames. */
   public void sendStripe(Session session, DownlinkMessage.Stripe stripe) {
     List<byte[]> symbols = stripe.symbols();
-    // Behind a queue, a long message would leave the phone without news for most of its lease.
+    // Behind a queue, a long message would leave the phone without news until it seems lost.
     long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
     int partSize = queueUs > FailoverBudget.OVERDUE_US / 2 ? 1 : SYMBOLS_PER_MESSAGE;
     int start = 0;

@@ -38,7 +38,7 @@ public final class DutyRecord {
     return failedAtUs;
   }
 
-  /** Returns whether the phone was lost without a lease, and no deputy has replaced it yet. */
+  /** Returns whether the phone was lost as a stand-in, and no other has started for it yet. */
   public boolean isReplacementPending() {
     return replacementPending;
   }

@@ -41,7 +41,7 @@ import org.gareplay.protocol.phone.relay.HeadRelay;
 import org.gareplay.protocol.phone.relay.HeadRepair;
 import org.gareplay.protocol.phone.relay.MemberRelay;
 import org.gareplay.protocol.phone.session.HeadRole;
-import org.gareplay.protocol.phone.session.PeerMonitor;
+import org.gareplay.protocol.phone.session.SightingLog;
 import org.gareplay.protocol.phone.session.StatusReporter;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
@@ -170,7 +170,7 @@ public final class Phone implements PhoneNode {
             cache,
             receiver,
             headRelay,
-            new PeerMonitor(config.ticket().deriveNonce(~config.randomSeed())));
+            new SightingLog(config.ticket().deriveNonce(~config.randomSeed())));
     relay =
         new MemberRelay(
             engine, timer, clock, random, counters, locality, sender, duty, ladder, cache, records,
@@ -431,7 +431,7 @@ public final class Phone implements PhoneNode {
         }
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
         head.onStripe(stripe);
-        headRelay.onStripe(generation, stripe, head.isStandby());
+        headRelay.onStripe(generation, stripe);
         if (stripe.optional() && !stripe.live() && !head.isActive()) {
           relay.onStripe(generation, stripe);
         } else if (stripe.quota() == 0 && !stripe.live()) {
@@ -452,8 +452,8 @@ public final class Phone implements PhoneNode {
       budget.setGranted(assignment.schedule().spare());
     } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {
       onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE, records.isEdgeStale());
-    } else if (message instanceof DownlinkMessage.LeaseRenewals renewals) {
-      head.onRenewals(renewals);
+    } else if (message instanceof DownlinkMessage.ServiceEvidence evidence) {
+      head.onEvidence(evidence);
     } else if (message instanceof DownlinkMessage.ProbeRequest) {
       head.onProbeRequest();
     } else if (message instanceof DownlinkMessage.Dismissal) {

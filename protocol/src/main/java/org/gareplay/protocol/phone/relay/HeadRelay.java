@@ -19,6 +19,7 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -49,6 +50,7 @@ public final class HeadRelay {
   private DownlinkMessage.@Nullable HeadAssignment assignment;
 
   private boolean active;
+  private long startedAtUs;
   private long drainUntilUs;
 
   private int reportedEpoch;
@@ -115,6 +117,7 @@ public final class HeadRelay {
   public void onAssignment(DownlinkMessage.HeadAssignment update, int shiftUs) {
     if (!active) {
       hearing.restart(sender.getHeadFrameCount());
+      startedAtUs = timer.getNowUs();
     }
     active = true;
     scheduler.setShiftUs(shiftUs);
@@ -123,7 +126,7 @@ public final class HeadRelay {
         update
             .schedule()
             .listTurns(
-                Math.max(0, update.headIds().indexOf(sender.getPhoneId())),
+                Math.max(0, update.getPosition(sender.getPhoneId())),
                 Math.max(1, update.headIds().size())));
   }
 
@@ -148,7 +151,8 @@ public final class HeadRelay {
       discardQueue();
     }
     if (assignment != null) {
-      transmitter.transmitFrames(assignment.schedule(), active);
+      boolean closing = timer.getNowUs() < drainUntilUs - DRAIN_US + FailoverBudget.CLOSING_US;
+      transmitter.transmitFrames(assignment.schedule(), active, active || closing);
     } else {
       symbols.removeExpiredEntries();
     }
@@ -187,10 +191,20 @@ public final class HeadRelay {
     }
   }
 
-  public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe, boolean standby) {
+  public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
     downlinkMeter.addStripe(timer.getNowUs(), stripe);
-    if (assignment == null && standby && stripe.live()) {
-      symbols.addStripe(generation, stripe); // A suspect head's copy, which waits for a takeover.
+    if (assignment != null && stripe.live() && wasDeliveredByOthers(generation)) {
+      generation.suppliedAtUs =
+          stripe.symbols().isEmpty() ? generation.suppliedAtUs : timer.getNowUs();
+      symbols.addStripe(
+          generation,
+          new DownlinkMessage.Stripe(
+              stripe.generationId(),
+              stripe.edgeTimeUs(),
+              true,
+              true,
+              stripe.quota(),
+              stripe.symbols()));
     } else if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
       generation.striped |= stripe.live();
       generation.segment.local |= stripe.live();
@@ -200,6 +214,17 @@ public final class HeadRelay {
               : timer.getNowUs();
       symbols.addStripe(generation, stripe);
     }
+  }
+
+  /**
+   * Returns whether other heads completed a generation from before this term. A lost head's stripes
+   * of it are optional: on a full channel they would delay all later video for seconds.
+   */
+  private boolean wasDeliveredByOthers(GenerationState generation) {
+    return generation.activatedAtUs < startedAtUs
+        && generation.complete
+        && !generation.striped
+        && generation.progressAtUs < timer.getNowUs();
   }
 
   public boolean hasWork() {

@@ -65,7 +65,8 @@ final class HeadTransmitter {
     burstFrameCount = Math.max(burstFrameCount, minFrameCount);
   }
 
-  void transmitFrames(ClusterSchedule schedule, boolean active) {
+  /** Transmits what is due. Only a sender that its peers still watch is {@code beaconing}. */
+  void transmitFrames(ClusterSchedule schedule, boolean active, boolean beaconing) {
     int intervalUs =
         AirtimePlan.getTransmissionUs(
             sender.getProfile(), schedule.rate(), AirtimePlan.SYMBOL_BYTES);
@@ -89,7 +90,7 @@ final class HeadTransmitter {
         Math.min(
             beaconSentAtUs + BEACON_INTERVAL_US * locality.getNearbyBlockCount(),
             symbols.hasWork() ? Times.FOREVER_US : idleBeaconDueUs);
-    if (active && timer.pollDeadline(beaconDueUs) && scheduler.requestAirtime(0)) {
+    if (beaconing && timer.pollDeadline(beaconDueUs) && scheduler.requestAirtime(0)) {
       beaconSentAtUs = timer.getNowUs();
       idleBeaconDueUs =
           timer.getNowUs()

@@ -3,7 +3,6 @@ package org.gareplay.protocol.phone.session;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -40,8 +39,9 @@ public final class HeadRole {
   private final EdgeSelector edge;
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
-  private final PeerMonitor peers;
-  private final LeaseWatcher watcher;
+  private final SightingLog sightings;
+  private final StrengthMeter strengths = new StrengthMeter();
+  private final SenderMonitor monitor;
   private final ShareRecoder recoder;
   private final StartBurst startBurst;
   private Duty duty = Duty.MEMBER;
@@ -52,20 +52,17 @@ public final class HeadRole {
   /** The position at which the phone transmits, or -1. */
   private int position = -1;
 
-  /** Whether it is a deputy that renews no lease: an appointed one, or one whose head is heard. */
-  private boolean auxiliary;
-
   private long heartbeatDueUs;
   private long resumedAtUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
   private boolean probeRequested;
 
-  /** The video frames heard from a successor. A lone one does not show that it has a share. */
-  private int successorFrameCount;
-
-  /** When a new head that still has no stripe starts with recoded video, out of turn. */
+  /** When a new sender that still has no stripe starts with recoded video, out of turn. */
   private long burstDueUs = Times.FOREVER_US;
+
+  /** Whether this sender has already reacted to the current loss. */
+  private boolean urgent;
 
   /** The edge time of the newest tower symbols of this term, or 0. */
   private long stripedAtUs;
@@ -81,7 +78,7 @@ public final class HeadRole {
       SegmentCache cache,
       SymbolReceiver receiver,
       HeadRelay relay,
-      PeerMonitor peers) {
+      SightingLog sightings) {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
@@ -91,18 +88,14 @@ public final class HeadRole {
     this.edge = edge;
     this.receiver = receiver;
     this.relay = relay;
-    this.peers = peers;
-    watcher = new LeaseWatcher(timer, random, sender, edge);
+    this.sightings = sightings;
+    monitor = new SenderMonitor(timer, random, sender, edge);
     recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
     startBurst = new StartBurst(timer, clock, cache, receiver, relay);
   }
 
   public boolean isOnlyHead() {
     return isActive() && assignment != null && assignment.headIds().size() == 1;
-  }
-
-  public boolean isStandby() {
-    return duty == Duty.STANDBY;
   }
 
   public boolean isActive() {
@@ -116,13 +109,11 @@ public final class HeadRole {
             assignment.schedule().watchedMask(),
             position,
             assignment.headIds().size(),
-            duty != Duty.HEAD)
+            duty == Duty.STAND_IN)
         : null;
   }
 
-  /** Changes the duty. An {@code urgent} start replaces a lost head, and waits for no turn. */
-  private void setDuty(Duty next, int nextPosition, boolean urgent) {
-    assert next == duty || duty.canBecome(next) : duty + " to " + next;
+  private void setDuty(Duty next, int nextPosition) {
     assert next.isTransmitting() == nextPosition >= 0 : next + " at position " + nextPosition;
     boolean starting = next.isTransmitting() && !isActive();
     heartbeatDueUs =
@@ -131,53 +122,48 @@ public final class HeadRole {
             : heartbeatDueUs;
     duty = next;
     position = nextPosition;
-    auxiliary &= duty == Duty.DEPUTY;
-    watcher.setPosition(auxiliary ? -1 : position);
+    monitor.setPosition(position);
     if (assignment == null || !isActive()) {
       relay.drainQueue();
-      return;
+    } else if (duty == Duty.HEAD) {
+      relay.onAssignment(assignment, 0);
+    } else {
+      relay.onAssignment(
+          assignment.withTerm(position, false),
+          MAX_TURN_SHIFT_US - random.nextInt(MAX_TURN_SHIFT_US - 10));
     }
-    List<Integer> headIds = new ArrayList<>(assignment.headIds());
-    headIds.set(position, sender.getPhoneId());
-    relay.onAssignment(
-        new HeadAssignment(assignment.schedule(), headIds, assignment.standbyIds()),
-        duty == Duty.HEAD ? 0 : MAX_TURN_SHIFT_US - random.nextInt(MAX_TURN_SHIFT_US - 10));
     if (starting) {
       stripedAtUs = 0;
-      successorFrameCount = 0;
+      urgent = false;
       recoder.setRunning(false);
-      burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
-      startBurst.onTermStarted(assignment.schedule().getCycleUs());
+      burstDueUs = timer.getNowUs() + SILENCE_US / 2;
     }
   }
 
+  /** Has a sender that starts for a loss transmit what it holds, without waiting for a turn. */
+  private void startUrgently(HeadAssignment current) {
+
+    recoder.onTermStarted();
+    burstDueUs = timer.getNowUs();
+    startBurst.onTermStarted(current.schedule().getCycleUs());
+  }
+
   public void onAssignment(HeadAssignment update) {
-    int assignedPosition = update.headIds().indexOf(sender.getPhoneId());
-    int lastPosition = update.headIds().size() - 1;
-    // In a planned handover the predecessor stays on duty, and transmits until this phone does.
-    boolean planned =
-        assignment != null
-            && assignedPosition >= 0
-            && assignedPosition < assignment.headIds().size()
-            && update.standbyIds().contains(assignment.headIds().get(assignedPosition));
     assignment = update;
-    watcher.onAssignment(update);
-    if (assignedPosition >= 0
-        && update.standbyIds().contains(sender.getPhoneId())
-        && (duty == Duty.STANDBY || duty == Duty.DEPUTY)) {
-      auxiliary |= duty == Duty.STANDBY;
-      setDuty(Duty.DEPUTY, assignedPosition, true);
-    } else if (assignedPosition >= 0) {
-      if (duty == Duty.DEPUTY && !auxiliary && assignedPosition != position) {
-        // Its takeover crossed its appointment to another lease.
-        listener.onHeadReplaced(watcher.getPredecessorId(assignedPosition));
+    monitor.onAssignment(update);
+    int assignedPosition = update.getPosition(sender.getPhoneId());
+    if (assignedPosition >= 0) {
+
+      setDuty(update.standInPosition() >= 0 ? Duty.STAND_IN : Duty.HEAD, assignedPosition);
+      if (update.urgent() && !urgent) {
+        startUrgently(update);
       }
-      setDuty(Duty.HEAD, assignedPosition, !planned);
-    } else if (isActive() && lastPosition >= 0) {
-      // Only a dismissal ends a takeover, because an assignment may predate it.
-      setDuty(duty == Duty.DEPUTY ? duty : Duty.RETIRING, Math.min(position, lastPosition), false);
+      urgent = update.urgent();
+    } else if (isActive() && !update.headIds().isEmpty()) {
+      // Only a dismissal ends a term, because an assignment may predate the phone's own start.
+      setDuty(duty, Math.min(position, update.headIds().size() - 1));
     } else {
-      setDuty(Duty.STANDBY, -1, false);
+      setDuty(Duty.STANDBY, HeadAssignment.NO_POSITION);
     }
   }
 
@@ -186,25 +172,22 @@ public final class HeadRole {
   }
 
   public void onDismissed() {
-    // A deputy's frames would renew the lease. A phone without a receiver senses no carrier, so its
-    // frames would collide with its successor's.
-    if (duty == Duty.DEPUTY || watcher.getSilenceUs() > SILENCE_US) {
+    // A phone without a receiver senses no carrier, so its frames would collide with others.
+    if (monitor.getSilenceUs() > SILENCE_US) {
       relay.discardQueue();
     }
     assignment = null;
-    watcher.clear();
-    setDuty(Duty.MEMBER, -1, false);
+    monitor.clear();
+    setDuty(Duty.MEMBER, HeadAssignment.NO_POSITION);
   }
 
-  public void onRenewals(DownlinkMessage.LeaseRenewals renewals) {
-    watcher.onRenewals(renewals, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
+  public void onEvidence(DownlinkMessage.ServiceEvidence evidence) {
+    monitor.onEvidence(evidence, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
   }
 
   public void onStripe(DownlinkMessage.Stripe stripe) {
     if (stripe.live() && stripe.quota() > 0) {
-      if (isStandby()) {
-        watcher.onStripeCopy();
-      }
+
       recoder.setRunning(false);
       burstDueUs = burstDueUs > timer.getNowUs() ? Times.FOREVER_US : burstDueUs;
       stripedAtUs = stripe.symbols().isEmpty() ? stripedAtUs : stripe.edgeTimeUs();
@@ -217,35 +200,28 @@ public final class HeadRole {
   }
 
   public void onFrame(Frame frame, long receivedAtUs, float rssiDbm) {
-    int pathLossDb = PeerMonitor.getPathLossDb(frame, rssiDbm);
-    peers.onFrame(frame, pathLossDb);
-    watcher.onFrame(frame, receivedAtUs);
+    int pathLossDb = StrengthMeter.getPathLossDb(frame, rssiDbm);
+    strengths.onFrame(frame, pathLossDb);
+    monitor.onFrame(frame, receivedAtUs);
     // A delayed or replayed copy says nothing about its sender's health.
     if (frame.block() != locality.getBlock()
         || frame.senderId() == sender.getPhoneId()
         || !clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
       return;
     }
-    watcher.onPeerFrame(frame, receivedAtUs);
+    monitor.onPeerFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Probe probe && isActive()) {
-      peers.onProbe(frame.senderId(), probe, pathLossDb, sender.getPhoneId());
+      strengths.onProbe(frame.senderId(), probe, pathLossDb, sender.getPhoneId());
     } else if (frame.fromHead()) {
-      int senderPosition = assignment == null ? -1 : assignment.headIds().indexOf(frame.senderId());
-      peers.onHeadFrame(frame, receivedAtUs, pathLossDb);
-      if (duty == Duty.DEPUTY && senderPosition == position && watcher.wasHolderUnheard()) {
-        auxiliary = true;
-        watcher.setPosition(-1);
-      }
-      if (duty == Duty.RETIRING
-          && senderPosition == position
-          && frame.body() instanceof FrameBody.Data
-          && ++successorFrameCount > 1) {
-        setDuty(Duty.STANDBY, -1, false);
-        timer.scheduleTimer(heartbeatDueUs);
-      } else if (probeRequested && assignment != null && senderPosition >= 0 && pathLossDb > 0) {
+      sightings.onHeadFrame(frame, receivedAtUs, pathLossDb);
+      if (probeRequested
+          && assignment != null
+          && assignment.headIds().contains(frame.senderId())
+          && pathLossDb > 0) {
         probeRequested = false; // It follows a head's frame, and so falls into the cluster's turn.
         sender.sendControlFrame(
-            peers.createProbe(assignment.headIds()), sender.getProfile().maxPowerDbm());
+            strengths.createProbe(sightings.getPathLossesDb(assignment.headIds())),
+            sender.getProfile().maxPowerDbm());
       }
     }
   }
@@ -261,23 +237,27 @@ public final class HeadRole {
       onDismissed();
       relay.discardQueue();
     }
-    int expiredPosition = duty == Duty.STANDBY ? watcher.pollTakeover() : -1;
-    if (expiredPosition >= 0) {
-      listener.onHeadReplaced(watcher.getPredecessorId(expiredPosition));
-      setDuty(Duty.DEPUTY, expiredPosition, true);
+    RosterView.Loss loss = duty == Duty.STANDBY ? monitor.pollTakeover() : null;
+    if (loss != null && assignment != null) {
+      listener.onHeadReplaced(monitor.hasEnoughStandbys() ? loss.phoneId() : HeadAssignment.VACANT);
+      setDuty(Duty.STAND_IN, loss.position());
+      startUrgently(assignment);
+      urgent = true;
     }
     if (assignment != null) {
-      watcher.sendReports();
+      monitor.sendReports();
       if (timer.pollDeadline(heartbeatDueUs)) {
         sendHeartbeat();
       }
+    } else {
+      monitor.clearIfClosed();
     }
     relay.onTimer();
   }
 
   private void sendHeartbeat() {
     long nowUs = timer.getNowUs();
-    List<PeerReport> reports = peers.takeReports(nowUs);
+    List<PeerReport> reports = sightings.takeReports(nowUs);
     int sentFrameCount = relay.takeSentFrameCount();
     if (sentFrameCount > 0) {
       reports.add(new PeerReport(sender.getPhoneId(), 0, sentFrameCount, 0));
@@ -290,11 +270,12 @@ public final class HeadRole {
             Times.toUint16Ms(nowUs - replyAtUs),
             Times.toUint16Ms(relay.getBacklogUs()),
             receiver.getPolluterId(),
-            Times.toUint16Ms(watcher.getSilenceUs()),
+            Times.toUint16Ms(monitor.getSilenceUs()),
             reports,
-            peers.takeComparisons(),
+            strengths.takeComparisons(),
             createClaim()));
-    heartbeatDueUs = nowUs + (isActive() ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US);
+    heartbeatDueUs =
+        nowUs + (monitor.isWatched() ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US);
     timer.scheduleTimer(heartbeatDueUs);
     HeadAssignment current = relay.getAssignment();
     if (isActive() && current != null) {

@@ -13,6 +13,7 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.time.FailoverBudget;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
@@ -37,6 +38,9 @@ final class ShareRecoder {
   private boolean running;
   private double creditFrameCount;
 
+  /** Until then a new sender also fills its turns beside stripes, which may be too few at first. */
+  private long startEndUs = Times.NEVER_US;
+
   ShareRecoder(
       LocalTimer timer,
       FrameSender sender,
@@ -51,8 +55,14 @@ final class ShareRecoder {
     cache.addReferenceSource(frameCounts.keySet()::forEach);
   }
 
+  void onTermStarted() {
+    creditFrameCount = Double.POSITIVE_INFINITY;
+    startEndUs = timer.getNowUs() + FailoverBudget.LIMIT_US;
+  }
+
   void setRunning(boolean running) {
-    creditFrameCount = this.running ? creditFrameCount : Double.POSITIVE_INFINITY;
+    creditFrameCount =
+        this.running || timer.getNowUs() < startEndUs ? creditFrameCount : Double.POSITIVE_INFINITY;
     this.running = running;
   }
 
@@ -62,7 +72,7 @@ final class ShareRecoder {
    * @param deadlineMarginUs by how much this phone's deadlines precede the signed ones
    */
   void queueFrames(DownlinkMessage.HeadAssignment assignment, long deadlineMarginUs) {
-    if (!running) {
+    if (!running && timer.getNowUs() >= startEndUs) {
       frameCounts.clear();
       return;
     }
@@ -88,7 +98,9 @@ final class ShareRecoder {
     }
     List<GenerationState> recent = cache.listRecentGenerations(nowUs - MAX_AGE_US);
     recent.removeIf(
-        generation -> generation.getUrgency(nowUs - deadlineMarginUs) == Urgency.REPLAY);
+        generation ->
+            generation.getUrgency(nowUs - deadlineMarginUs) == Urgency.REPLAY
+                || (!running && generation.suppliedAtUs > nowUs - MAX_AGE_US));
     frameCounts.keySet().retainAll(recent);
     for (GenerationState generation : recent) {
       // A head's share is at most its part of the generation and as much redundancy.

@@ -1,2 +1,2 @@
-/** A phone's enrolment at its edge, and its lease as a head. */
+/** A phone's enrolment at its edge, and its duty as a sender or a standby. */
 package org.gareplay.protocol.phone.session;

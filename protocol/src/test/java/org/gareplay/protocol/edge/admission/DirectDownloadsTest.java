@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.lease.TestHeads;
+import org.gareplay.protocol.edge.roster.TestHeads;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.Deficit;

@@ -6,8 +6,8 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gareplay.protocol.edge.lease.Head;
-import org.gareplay.protocol.edge.lease.TestHeads;
+import org.gareplay.protocol.edge.roster.Head;
+import org.gareplay.protocol.edge.roster.TestHeads;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,7 +3,7 @@ package org.gareplay.protocol.edge.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
-import org.gareplay.protocol.edge.lease.TestHeads;
+import org.gareplay.protocol.edge.roster.TestHeads;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.junit.jupiter.api.Test;
 

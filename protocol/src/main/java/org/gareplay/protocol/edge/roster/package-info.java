@@ -1,0 +1,2 @@
+/** Selects the senders of a cluster, and replaces those that fail. */
+package org.gareplay.protocol.edge.roster;
