@@ -45,6 +45,9 @@ video because of a later stop. Reading the code showed the opposite error too: a
 Linux's `CLOCK_BOOTTIME` would keep them exact, but Java cannot read it, and it misses a paused virtual machine. Treating every capture before the first contact as an estimate needs no clock,
 but would withhold the first segment of each new spool after any stop.
 
+Under load, a test then saved video of a stop. Two causes each got a failing test, and it is not known which one that run met. A follower can be current up to 100 ms before its first ping, and then dated a recording by its own clock.
+And the estimate began when the transcoder returned its first chunk, not when the first piece arrived.
+
 ## Costs and limits
 
 - A chunk has 12 more bytes in the spool, and a saved segment one more in the log.

@@ -178,9 +178,9 @@ final class FeedSaver {
       return !cancelled;
     }
     CaptureEstimator captures = new CaptureEstimator(replica, name);
-    if (!live) {
-      captures.setInitialAge(estimateAgeMs(source) + first.getDurationMs());
-    }
+    // The transcoder may have delayed the first chunk.
+    captures.setInitialAge(
+        (live ? source.getLiveAgeMs() : estimateAgeMs(source)) + first.getDurationMs());
     try (FeedSpool spool = FeedSpool.create(replica, name)) {
       currentSpool = spool;
       CaptureChunk chunk = first;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.ingest.UploadCamera;
@@ -44,6 +45,7 @@ final class RecordingTranscoder {
   private final List<SegmentStart> segments = new ArrayList<>();
 
   private volatile Checkpoint checkpoint;
+  private volatile @Nullable Long firstInputNs;
   private long positionMs;
   private long segmentStartMs;
   private boolean segmentOpen;
@@ -106,6 +108,19 @@ final class RecordingTranscoder {
   /** Returns the position at which the latest chunk ends. */
   long getPositionMs() {
     return positionMs;
+  }
+
+  /** Must precede each piece of a live recording. */
+  void markInput() {
+    if (firstInputNs == null) {
+      firstInputNs = System.nanoTime();
+    }
+  }
+
+  /** Returns the latest chunk's age if the live recording began with its first piece's arrival. */
+  long getLiveAgeMs() {
+    long elapsedNs = System.nanoTime() - Objects.requireNonNull(firstInputNs);
+    return TimeUnit.NANOSECONDS.toMillis(elapsedNs) - positionMs;
   }
 
   /** Returns the token of the latest chunk's segment. */

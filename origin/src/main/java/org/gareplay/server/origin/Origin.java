@@ -263,6 +263,11 @@ public final class Origin {
                 upload.createCommands(commands.drawStreamId(), time.getWallClockMs()), callback));
   }
 
+  /** Until this is true, the replica's times are only those of its own clock. */
+  public boolean isClockRunning() {
+    return time.isClockRunning();
+  }
+
   public long getMatchTimeMs() {
     return time.getNowMs();
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.gareplay.protocol.access.TicketRegistry;
@@ -52,7 +53,10 @@ public final class OriginReplica implements AutoCloseable {
   /** How long a stopping replica waits for a peer that the operator stops at the same time. */
   private static final long SEAL_TIMEOUT_MS = 500;
 
-  private static final long SEAL_POLL_MS = 10;
+  /** A leader pings ten times a second, and waits 1 s for a witness of the time. */
+  private static final long CLOCK_TIMEOUT_MS = 2000;
+
+  private static final long POLL_INTERVAL_MS = 10;
 
   private final OriginOptions options;
   private final NodeRunner runner;
@@ -68,6 +72,7 @@ public final class OriginReplica implements AutoCloseable {
   private final ThreadLocal<@Nullable Actor> currentActor = new ThreadLocal<>();
 
   private volatile @Nullable MessageServer server;
+  private volatile boolean clockRunning;
 
   private OriginReplica(OriginOptions options, NodeRunner runner) throws IOException {
     this.options = options;
@@ -178,14 +183,32 @@ public final class OriginReplica implements AutoCloseable {
 
   /** Blocks; returns the time on which all current replicas agree. */
   public long getMatchTimeMs() {
+    awaitClock();
     return NodeRunner.<Long>awaitResult(
         callOrigin((nowUs, result) -> result.complete(origin.getMatchTimeMs())));
   }
 
   /** Blocks; see {@link Origin#getWallTimeMs}. */
   public long getWallTimeMs() {
+    awaitClock();
     return NodeRunner.<Long>awaitResult(
         callOrigin((nowUs, result) -> result.complete(origin.getWallTimeMs(nowUs))));
+  }
+
+  /** A restarted follower can be current before the leader's first ping has started its clock. */
+  private void awaitClock() {
+    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CLOCK_TIMEOUT_MS);
+    while (!clockRunning) {
+      if (NodeRunner.<Boolean>awaitResult(
+          callOrigin((nowUs, result) -> result.complete(origin.isClockRunning())))) {
+        clockRunning = true;
+      } else if (System.nanoTime() - deadlineNs > 0) {
+        throw new CommandException(
+            CommandResult.Status.UNAVAILABLE, "the replica has not measured the match time yet");
+      } else {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
+      }
+    }
   }
 
   /** Blocks; see {@link Origin#findCaptureContext}. */
@@ -305,13 +328,13 @@ public final class OriginReplica implements AutoCloseable {
 
   private void stopReplication() throws ExecutionException, InterruptedException, TimeoutException {
     runner.submitEvent(origin::stopReplication);
-    for (long waitedMs = 0; waitedMs < SEAL_TIMEOUT_MS; waitedMs += SEAL_POLL_MS) {
+    for (long waitedMs = 0; waitedMs < SEAL_TIMEOUT_MS; waitedMs += POLL_INTERVAL_MS) {
       CompletableFuture<Boolean> pending =
           callOrigin((nowUs, result) -> result.complete(origin.isSealPending()));
       if (!pending.get(SEAL_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
         return;
       }
-      Thread.sleep(SEAL_POLL_MS);
+      Thread.sleep(POLL_INTERVAL_MS);
     }
   }
 

@@ -2,6 +2,7 @@ package org.gareplay.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +32,7 @@ import org.gareplay.server.fancamera.RecordingIds;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.origin.entry.WithheldSegments;
 import org.gareplay.server.publisher.PublisherClient;
@@ -321,6 +323,46 @@ class FeedDurabilityTest {
 
     assertThat(endFeedWithoutItsHost().statusCode()).isEqualTo(410);
     assertThat(origins.servers[1].getReplica().getStatus().segmentCount()).isZero();
+  }
+
+  /**
+   * A feed's recording is dated by this time, and a follower can be current before its first ping.
+   */
+  @Test
+  void shouldGiveNoMatchTimeBeforeTheHostHasMeasuredIt() throws Exception {
+    origins.clockOffsetsUs[0] = 30_000_000;
+    origins.servers[0].close();
+    origins.isolatedIds.add(0);
+    origins.startServer(0);
+
+    assertThatThrownBy(() -> origins.servers[0].getReplica().getMatchTimeMs())
+        .isInstanceOf(CommandException.class);
+    origins.isolatedIds.clear();
+    origins.waitUntilHealthy(0);
+    assertThat(origins.servers[0].getReplica().getMatchTimeMs())
+        .isLessThan(origins.servers[1].getReplica().getMatchTimeMs() + 1000);
+  }
+
+  @Test
+  void shouldWithholdVideoOfAStopThatIsTranscodedLongAfterIt() throws Exception {
+    origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    signalChildProcesses("STOP");
+    try {
+      assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 8))).isEqualTo(200);
+      origins.requestAsOperator(0, "POST streams/" + name + "/resume");
+      waitForMatchTime(2000);
+    } finally {
+      signalChildProcesses("CONT");
+    }
+
+    assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
+    assertThat(countSavedSegments()).isZero();
+  }
+
+  private static void signalChildProcesses(String signal) throws Exception {
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + child.pid()).start().waitFor();
+    }
   }
 
   @Test
