@@ -200,7 +200,7 @@ public final class Origin {
       peaks.listPeaks(request.sector()).forEach(peak -> clients.sendMessage(client, peak));
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
       if (log.isLeader()) {
-        feed.onEdgeMessage(edgeMessage);
+        feed.onEdgeMessage(client, edgeMessage);
       } else {
         clients.forwardToLeader(PeerMessageKind.FROM_EDGE, client, bytes);
       }

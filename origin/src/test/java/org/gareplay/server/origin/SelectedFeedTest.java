@@ -9,6 +9,7 @@ import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.message.OriginMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,12 +70,14 @@ class SelectedFeedTest extends ShortSegmentFixture {
     byte[] schedule = new byte[1 << 16];
     for (int round = 0; round < 20; round++) {
       cluster.feed.sendToEdges(EdgeHost.ALL_EDGES, schedule);
-      cluster.advanceMs(200);
+      cluster.advanceMs(20);
     }
+    cluster.advanceMs(1000);
     assertThat(cluster.edge.edgeMessages).hasSize(20);
 
-    for (int edge = 0; edge < 200; edge++) {
-      cluster.feed.sendToEdges(EdgeHost.ALL_EDGES, schedule);
+    byte[] message = new OriginMessage.EdgeMessage(EdgeHost.ALL_EDGES, schedule).toBytes();
+    for (int connectionId = 100; connectionId < 300; connectionId++) {
+      cluster.getOrigin(cluster.getLeaderId()).onEdgeMessage(cluster.nowUs, connectionId, message);
     }
     cluster.advanceMs(200);
     assertThat(cluster.edge.edgeMessages).hasSize(22);

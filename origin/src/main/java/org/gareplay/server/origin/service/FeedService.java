@@ -55,12 +55,12 @@ public final class FeedService {
   private static final long REPLAY_BURST_US = 1_000_000;
 
   /**
-   * One coordinator broadcasts at most 64 kB five times a second. When its messages are late, every
-   * edge takes over, and their schedules would keep all messages late.
+   * Limits the broadcasts that follow another edge's, so never those of a single coordinator. When
+   * its messages are late, every edge takes over, and their schedules would keep all messages late.
    */
-  private static final double BROADCAST_BYTES_PER_SECOND = 400_000;
+  private static final double TAKEOVER_BYTES_PER_SECOND = 400_000;
 
-  private static final double BROADCAST_BURST_BYTES = 2 << 16;
+  private static final double TAKEOVER_BURST_BYTES = 2 << 16;
 
   private static final int MAX_CACHED_BYTES = 32 << 20;
 
@@ -120,7 +120,8 @@ public final class FeedService {
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
-  private final TokenBucket broadcastAllowance = new TokenBucket();
+  private final TokenBucket takeoverAllowance = new TokenBucket();
+  private @Nullable Client broadcaster;
   private long replayBudgetUsedUntilUs = Long.MIN_VALUE;
   private int cachedBytes;
   private @Nullable SignedRecord cachedDirectory;
@@ -225,15 +226,18 @@ public final class FeedService {
     pushedPosition = getPosition();
   }
 
-  public void onEdgeMessage(OriginMessage.EdgeMessage message) {
-    if (message.edgeId() != EdgeHost.ALL_EDGES
-        || broadcastAllowance.tryTake(
-            context.getNowUs(),
-            message.payload().length,
-            BROADCAST_BYTES_PER_SECOND,
-            BROADCAST_BURST_BYTES)) {
-      clients.sendMessage(listSubscribers(message.edgeId()), message);
+  public void onEdgeMessage(Client sender, OriginMessage.EdgeMessage message) {
+    if (message.edgeId() == EdgeHost.ALL_EDGES && !sender.equals(broadcaster)) {
+      if (!takeoverAllowance.tryTake(
+          context.getNowUs(),
+          message.payload().length,
+          TAKEOVER_BYTES_PER_SECOND,
+          TAKEOVER_BURST_BYTES)) {
+        return;
+      }
+      broadcaster = sender;
     }
+    clients.sendMessage(listSubscribers(message.edgeId()), message);
   }
 
   /** {@code lagging} is whether this replica has been without a majority for seconds. */
