@@ -4,7 +4,7 @@
 
 Every figure for a whole crowd came from virtual time, where a server's work takes no time. The targets for real processes are
 100,000 sessions with a p99 of 20 ms from the origin to a block's first stripe on 24 cores, no block without stripes for 1 s and one
-move per phone and fault, and 40,000 cuts in 5 s. **None has been run at full size, and the small runs below miss most of them.**
+move per phone and fault, and 40,000 cuts in 5 s. **Servers and generator fit on 32 cores up to about 40,000 sessions; [the last section](#on-32-idle-cores) has those runs.**
 
 ## The generator
 
@@ -29,7 +29,7 @@ of up to 8,000 phones. The audience is 70, 15, 10 and 5 % per camera.
 - The generator first reported its own lag as up to 35 s, and I blamed certificate validation. The probe was a task at a fixed rate, which accumulates
   its delays on a busy loop. With a fixed delay, the p99 is 6 ms in the steady state and 1.7 s during enrolment. Validation stays off; its cost was not measured.
 
-## Measurements
+## First measurements
 
 Servers and generator shared 4 cores of a 32-core machine with a load average of 50 to 130 from other work, partly on the same cores.
 **CPU time is the more reliable figure, and even that rose by half with the load. Delays and moves show the machine as much as the servers.**
@@ -100,38 +100,54 @@ that phones flap, and not that either change cures it. Leaving a failed edge tak
 3. A redirected member leaves after 200 ms of silence, which is less than its handshake may take.
 4. Any fresh answer of the preferred edge makes a phone return, however late it is.
 
-### Kept: the input queue
+[Phones at a busy edge](edge-selection.md) has the fixes, and the options that failed.
 
-`InputQueue` passes phones' messages to the loop in batches of 128, and the origin's sockets and the tick run in between. That removes cause 1 and changes no
-simulated history. Its test shows the order. Its gain under load was not measured by itself. An edge without CPU time still becomes stale.
+## On 32 idle cores
 
-### Not kept: the gradual return
+`benchmarks/run crowd` and `crowd-faults` on a 32-vCPU AMD EPYC virtual machine, with sectors of 10,000 phones. Each row is one run. The allocator and the supply changed between the rows too, so they do not isolate a change.
 
-The commit "Return blocks to a restarted edge one at a time", which the next one reverts, changes `EdgeSelector` for the other causes:
+| Phones | Commit | Cores: origins | Edges | Generator | Enrolment, s | Moves in it | First stripe p50, ms | p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 40,000 | cf873cdd | 1.1 | 14.5 | 9.3 | 60 | 153,328 | 18.7 | 71 |
+| 40,000 | Edge selection, subscriptions, handshake threads, and smaller thread pools | 0.9 | 12.2 | 8.6 | 24 | 12,128 | 12.3 | 28 |
+| 100,000 | The same | 0.8 | 20.1 | 10.5 | Incomplete after 120 | 181,715 | 1,589 | 7,133 |
+| 40,000 | d9c6bdcd: also paced polling and deferred symbols | 0.9 | 11.3 | 7.6 | 28 | 21,884 | 9.9 | 22 |
+| 60,000 | The same, with 111 s of steal | 1.0 | 15.8 | 10.5 | 84 | 115,144 | 28 | 134 |
+| 30,000 | ec97b430 | 0.9 | 9.3 | 5.7 | 19 | 2,626 | 9.3 | 34 |
+| 40,000 | ec97b430 | 1.1 | 10.6 | 6.8 | 25 | 17,048 | 12.1 | 45 |
 
-- After more than 1 s away, a block returns 300 ms later for each earlier block of the same edge. A phone that left by mistake returns at once,
-  and one whose backup is silent or stale does not wait.
-- An answer that is 200 ms slower than the own edge's causes no return, and suspends the countdown.
-- A redirected phone that has not recently heard the new edge gives it 3 s.
+No run met the p99 of 20 ms. None had a wrong symbol, a wrong record or a lost acknowledgement, but 5 to 35 % of the symbols stayed unverified, where the limit is 10.
+The run of d9c6bdcd with 40,000 phones had one block without stripes for 1.4 s in the steady state, which was not traced.
 
-Its `EdgeReturnTest` gives each handshake a cost in virtual time. Some of 120 phones moved three times before, and each exactly once afterwards.
-`EdgeFailoverTest` and `StaleServerTest` passed; the rest of the protocol's tests ran only in part, and the emulator's not at all. One paired seed, 8801, before and after:
+**100,000 sessions do not fit.** At 40,000, a session costs the edges 280 us/s and the generator 190, which extrapolates to 28 and 19 cores. The servers alone would miss the limit of 24.
 
-| Scenario | `full_share` | `false_takeovers` | Slowest failover, ms |
-|---|---|---|---|
-| `head-and-server-faults`, `origin-link-cuts` | Identical histories | | |
-| Eight blocks, one edge down for 7 s | 1, 1 | 1, 1 | |
-| `edge-flapping` | 0.321, 0.322 | 35, 34 | |
-| `congested-edge-crash` | 0.572, 0.598 | 21, 26 | 439, **4,215** |
+### Roofline
 
-That scenario also [misses without the change](bugs/bug-k1-congested-edge-change.md) on some seeds, but by far less. The 3 s wait, on a tower that queues for seconds,
-is the suspect. It was not traced, so the change was reverted.
+A session causes about 5.9 writes and 5.5 reads a second. In a profile, a write takes 8.8 us, of which the kernel has 4.3, and a read with its share of the poll 7.6. For 100,000 sessions that is 9.4 cores.
+Coded symbols add 4.5, and the rest of the state machine 7.5. The kernel's part alone is about 3.6. A faster transport can therefore gain little; the messages must become fewer.
+
+| Change | Gain | Cost |
+|---|---|---|
+| `PacedIoHandler` polls busy sockets once a millisecond, and runs writes at once | With the next row, at 40,000: the I/O threads stay at 7.0 cores although they now encode. The generator's fall from 7.2 to 6.3. | A phone's message waits up to 1 ms |
+| `DeferredSymbols` moves the encoding to the I/O threads | The loops fall from 4.3 to 3.2 cores. Encoding was 38 % of a loop that needed 1.2 cores for a whole sector. | None in simulations, whose histories are identical |
+| Handshakes on their own threads, plans in the background | Not measured alone | A channel changes its thread once |
+| The generator offers only X25519, as the JDK does | A handshake costs an edge 0.22 ms instead of 0.39 | Phones with a post-quantum key exchange cost the 0.39 |
+
+Most of the enrolment's CPU time is compilation in 14 or more cold processes, which separate machines would not share. On three cores it took over half of the machine for two minutes.
+
+### Faults
+
+`crowd-faults 40000` at ec97b430, one run. The failed edge has 5,000 phones. Longest stripe gap in ms, moves, and most moves of one phone:
+
+| Server | Killed | Restarted | Paused | Resumed | Cut off | Reconnected |
+|---|---|---|---|---|---|---|
+| Leader | 875; 60; **2** | 229; 6; **2** | 927; 108; **2** | 231; 3; **2** | **1,059**; 18,605; **3** | 346; 493; 1 |
+| Edge | 604; 4,975; 1 | 426; 5,214; **3** | 577; 5,006; **2** | 354; 5,000; 1 | 521; 4,768; 1 | 375; 4,958; **3** |
+
+An edge's faults move about as many phones as it has, but a few move up to three times. The moves after the leader was cut off were not traced; edges that become fresh at different times would cause them.
 
 ## Next steps
 
-1. Trace that failover. Try the wait for members only, so that standbys never have it.
-2. The gradual return does nothing for enrolment: a member that leaves a busy edge returns within the second, again and again. Members have no deadline
-   of 1 s, so they could use a longer timeout, and back off after each return.
-3. Handshakes share the I/O threads with heads' heartbeats. Members that have not noticed a short outage all reconnect within a second, with their delivery reports.
-   Give handshakes their own threads.
-4. Run all three benchmarks at full size on an idle machine.
+1. Fewer messages. Heads' heartbeats with their answers are a third of all system calls, and members' delivery reports a twelfth. Neither was batched: both intervals belong to the failover and the rate control.
+2. Encode a tick's window symbols together. `Encoder.writePayloads` shares its tables between rows, but needs the symbols of several clusters.
+3. Run 100,000 sessions with the generator on a second machine. Only `Deployment` knows the hosts.

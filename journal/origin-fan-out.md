@@ -1,0 +1,55 @@
+# Sixteen cameras for 200 edges
+
+## Problem
+
+The leader sent every rendition of every stream to every edge, and encrypted each copy on its Raft thread. With 80 edges it carried 16 cameras at 21 % of real time.
+The target is 200 edges, four streams watched in each sector, and a lag of at most 100 ms at p99.
+
+## Roofline
+
+| Part | Amount |
+|---|---|
+| Everything to everyone: 16 x 12.4 Mbit/s x 200 | 40 Gbit/s |
+| Four streams in all six renditions | 10 Gbit/s |
+| Four streams in the top and the lowest rendition, and all manifests | 3.9 Gbit/s, or 1.3 cores at the measured 3 Gbit/s per core for TLS and the write |
+| The leader's thread: hashing, encrypting, signing, storing and replicating 25 MB/s | 0.45 cores measured; it cannot be divided |
+
+## Subscriptions
+
+An edge selects the streams that any block of its sector relays, so it also has those of blocks that it may take over. It selects the rendition in force, the one that the newest two schedules plan, and the lowest.
+A schedule applies only to key frames that are signed 50 ms after it, so the subscription precedes a switch. If it is late, the manifest still makes the edge fetch the segment.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A newly watched stream | The leader keeps 2 s of generations and sends them | Fetching has only published segments, which is up to 2 s late |
+| A new rendition | No backlog | A bowl switches as one zone: 200 MB at once |
+| Before the first schedule | The main camera in all renditions | Everything for the first 30 s is 40 Gbit/s when the cameras start |
+| Manifests | All of them to all edges | Any edge may have to coordinate, and needs every rendition's bitrate |
+
+The histories of `cluster`, `three-streams` (two seeds) and `cameras-stand`, cut to 20 to 30 s, are identical with subscriptions. Runs with server faults differ: `congested-edge-crash:ladder` had a `full_share` of
+0.46, 0.55 and 0.52 before, and 0.08, 0.52 and 0.52 after. In the low run the rendition did not recover, which its format `short` also shows without the change.
+
+## The leader's thread
+
+| Step | Result of `benchmarks/run fan-out`, one run each |
+|---|---|
+| Subscriptions, edges' sockets on their own threads, planning in the background | 40 edges on 5 cores: the thread takes 0.60 to 0.80 cores, and needs 50 s to work off the backlog of its cold start. 200 edges on 32: 44 s behind. |
+| A cached public key, announcements signed only for a subscriber, BoringSSL between servers | 40 edges: 0.45 cores, p99 32 ms. 200 edges: still 43 s behind. Signing alone had been 0.23 cores; the three were not timed separately. |
+| Budgets for replays and broadcasts, cached manifests, larger batches of edges' messages | 200 edges: 14 s behind, and 62 % of the segments not pushed in time. **The target is missed.** |
+
+I expected 200 edges to cost five times the 40. Counting messages by type showed three loops that kept a late leader late:
+
+1. An edge that gets no record for 200 ms asks for a replay. Building those took 55 % of the thread, mostly reading the log.
+2. Without a schedule for 1 s, every edge takes over as coordinator: up to 88 schedules a second instead of 5, and 357 MB/s.
+3. Edges' messages were handled 128 per turn of the loop, and a turn with 16 publishers' backlog is long. Late heartbeats moved the edges to the followers' relay, which doubled them.
+
+In the last run, the generator's collector took 6 cores on a heap of 8 GB, and edges fetched 860 segments a second. Stalled edges move to a relay and miss pushes, so the generator may be part of the miss.
+Its heap is now 24 GB; that has not been run, nor has any size between 40 and 200 edges on idle cores. If the leader is still late then, hashing, signing and replication must leave its thread.
+
+The first budget counted all broadcasts, so the plans of pushed replays could have displaced the schedule. It now counts only those that follow another edge's.
+
+## Costs
+
+- Video that is not selected costs a round trip to the origin and a read of its disk, and is unavailable while no replica answers.
+- A plan takes effect up to one tick later. If 200 edges start together, their first replays take about 6 s.
+- The benchmark's edges are the production state machine and feed in one process. Their viewers have no sockets, and no head is supplied.
