@@ -58,3 +58,8 @@ Two single-camera strips with spatial reuse, of 864 phones with the radios of `a
 
 Forged feedback beside one unreached phone still lowers the rendition on 3 of 20 seeds (4 before). The delivery really falls, from 0.78 to 0.62 for the median phone: members take 12 % of the air while heads take 97 %, and their frames collide.
 Bounding optional frames by the contention share left 2 of 6 failing seeds failing, which any change of timing would do too. The fix belongs in the member relay.
+
+Envelope seed 294 has a motion share of 0.986 after its faults: 7 phones miss the last segment. The five heads of its large block report no downlink rate, so they count as 27 Mbit/s, and have 2 each.
+Only a block of two phones limits the zone, until one of them stops reporting. The limit then jumps ninefold, and the supply more than doubles.
+Wrong guess: that a new head forgets its predecessors' rate; keeping it changed nothing. Weighting blocks by their phone count instead of their samples gives 0.996 on that one run, but leaves the heads' rate unmeasured until a load meets it.
+That change is the commit "Weight the tower limit by each block's phone count" on the branch `allocator`.
