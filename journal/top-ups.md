@@ -69,3 +69,23 @@ Scenario 7 has a playout delay of 1 s, segments of 8 symbols and about two free 
 
 The median wait on a stand rises by about 50 ms. Early top-ups take about 3 Mbit/s per 1,000 phones, which is mobile data of the weakest few.
 A second request for a generation costs its whole deficit. Beside clips, live video takes up to a third of the free airtime.
+
+## Result
+
+Seed 3, full files, default payload, at 61acc5de:
+
+| | Played, Mbit/s | Motion; worst stream | Wait p99; switch p95, ms | Tower peak, Mbit/s |
+|---|---|---|---|---|
+| `cameras-stand.json` | 3.59 | 1.0; 1.0 | 679; 284 | 34 |
+| `goal-stand.json` | 3.45 | 0.9965; 0.985 | 1,039; 343 | 44 |
+
+The goal misses its motion target. Nearly all misses fall in one second, 2 s after an upload is published and 3 s after heads crash, when 264 top-ups found no slot. Why the radio failed then is not traced.
+With `count`, earlier builds had a motion of 0.9996 to 1.0 on seeds 1 and 2, and the cameras' switch was 391 ms on seed 2.
+
+## Not merged
+
+- **One admission method** (1e163638, branch `supply-admit`): `canAdmit(phoneId, priority)` replaces nine methods, and is meant to change no behaviour. Its admission tests passed before the last rebase.
+- **Slots for a slow recovery** (883e9d56, branch `supply-recovery`): further heads only where downlinks are the tighter limit, and a larger share of the slots for any block whose phones ask the tower.
+  Late requests fall from 213 to 34 on campaign seed 970011, from 357 to 24 on 970006, and from 120 to 93 on 510678. It conflicts with the roster. No seed passes yet, and the motion of 970006 falls from 0.981 to 0.962.
+  On 510678, a 6 Mbit/s radio brings a 2 s segment every 4.7 s, because repair takes a third of its frames, and ten heads hold most of the slots.
+- **One estimate of the downlink** was not built. A head's estimate is unknown or keeps doubling while bursts are too small to measure it, and the cheap copies follow it: on campaign seed 294, to four copies over links of 2 Mbit/s.
