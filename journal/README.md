@@ -15,6 +15,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Clusters that are absent, or that watch something else](uneven-demand.md)
 - [A radio that selects each frame's rate](injection-radio.md)
 - [One long frame instead of an aggregate](long-frames.md)
+- [A radio controller with an airtime budget](radio-controller.md)
 
 ## Bitrate and the tower
 
@@ -24,6 +25,8 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Zones whose weak phones the controller did not see](unreached-phones.md)
 - [The cost of the fixes to the relaying](relaying-costs.md)
 - [Keeping the fan page off the tower](fan-page-tower-load.md)
+- [One allocator by audience-weighted utility](utility-allocator.md)
+- [The window, the tower's supply and the top-ups](top-ups.md)
 
 ## Network coding
 
@@ -56,6 +59,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Recovery when live video fills the channel](recovery-under-load.md)
 - [The start and the pace of replays](replay-start.md)
 - [The start of a cached replay](cached-replay-start.md)
+- [A popular replay is pushed once](clip-push.md)
 
 ## Time and playout
 
@@ -95,6 +99,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Only proof deletes spooled video](withheld-video.md)
 - [The origin finds dropped video in capture times](dropped-video.md)
 - [Uploads are stored first, and transcoded after approval](uploads-stored-first.md)
+- [Track changes in live HLS, RTP and MPEG-PS](live-track-changes.md)
 
 ## Origin and edges
 
@@ -108,6 +113,10 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Threads and writes in the edge](edge-threads.md)
 - [Fans' recordings are blobs of the log](recordings-in-the-log.md)
 - [A crowd on real servers](crowd-load.md)
+- [Phones at a busy edge](edge-selection.md)
+- [Sixteen cameras for 200 edges](origin-fan-out.md)
+- [Fans' cuts travel over the edge session](fan-cuts.md)
+- [A compacted log beside the log](log-compaction.md)
 
 ## Access
 
