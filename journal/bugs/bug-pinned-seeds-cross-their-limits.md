@@ -22,3 +22,6 @@ The same shift moved two more results:
 **Lesson.** These tests pin single seeds of a protocol that misses the same limits on a share of all seeds, so any change of timing draws again. The same kept the
 batches of received frames from landing. Nothing was retuned or reseeded to pass. The fix is the redesign of the controller, the roster and the replays,
 with tests over several seeds.
+
+**After that redesign** (22d181c2), the three tests and the quiet scene pass, except seed 90817 (`sparseVenueRecoversInTime`), which passed with the new controller and fails again with the roster.
+`headsThatPauseDuringAChangeOfEdge` has failed since the allocator, with two late heads before the roster and one after it, and is expected to fail again, as at da272c7e.
