@@ -54,7 +54,22 @@ The roster's build preceded the last fixes for a change of edge and for blocks w
 
 The median is the mean of the seeds' medians. The standard errors of the last two differences are 0.024 and 0.005. These seeds were also used for development.
 
-- **Targets missed:** no miss of detection, 98 % of the seeds, a fifth of the false takeovers, and 2,800 lines. The code is no shorter, although it has one mechanism.
+The final build, against its base, on the 102 unseen seeds of the same kind from 520,001 to 522,300:
+
+| | Hold | Failovers | Late: detection | Late: supply | False takeovers | Median, ms | `played_mbps` | `motion_share` |
+|---|---|---|---|---|---|---|---|---|
+| Leases | 92 | 628 | 14 | 7 | 263 | 419 | 2.437 | 0.925 |
+| Roster | 98 | 625 | 5 | 3 | 103 | 393 | 2.429 | 0.928 |
+
+The standard errors are 0.040 and 0.005. Seeds 520545, 520961, 521229 and 521235 are late, and 521958 and 520023 lost over a tenth of their motion. None of these was traced.
+
+| Other runs | Result |
+|---|---|
+| Three of five heads crash, lose all links, lose the tower or walk away; 30 phones, five seeds each | No skip; failovers of at most 438 ms. Walks lower `motion_share` to 0.992 at worst. |
+| `match-day.json` with 8 or 9 phones per block, one seed, an early build | A median of 402 ms, against 582. The full bowl was not run. |
+| An edge pauses for 2 s; 20 seeds | A new head starts on 6, each by a planned rotation. None is a failover. |
+
+- **Targets missed:** no miss of detection, 98 % of the seeds, a fifth of the false takeovers, and 2,800 lines. The code has about 4,770 lines, so it is no shorter, although it has one mechanism.
 - **Most remaining false takeovers are no failovers.** A head that is dropped because the block's share of slots has fallen, or that joins another block, counts as one.
 - **The count of false takeovers also depends on a term's length.** A stand-in that is dismissed within a second has not passed its trial, and so counts in neither design.
 - **A start is unnamed** if more senders seem lost than there are standbys, as it was with the leases. The clock then credits it to the oldest loss. It was not measured without that rule.
@@ -82,6 +97,14 @@ Each row is one run of the small seeds, against the leases of the same day's bas
 - **Supplying every phone that claims to stand in.** One false heartbeat would have obtained stripes and a slot. It gets them only while the edge also doubts the head.
 - **Spreading a recoded share over 720 ms** did not help lone heads that resume after a cut, and was removed.
 - **Wrong guess:** that detection at 360 ms would leave the supply enough time. Where the tower is starved or the scene is quiet, the start is early and the share still too small.
+
+## Next steps
+
+1. **A head that fails while its block changes its edge.** `RelayFaultTest.headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond` has one late head. In the last trace the old edge
+   saw both losses after 320 ms, but its standbys had left, and the new edge waited until a third head had moved. The report between edges should name the lost senders, so that the new edge starts for them at once.
+2. **A block's only phone that resumes after a cut** sends too little in its first second (`EnvelopeTest.sparseVenueRecoversInTime`).
+3. **Surplus heads** are appointed before the first census, and dropped two seconds later. That was a third of the false takeovers in one run.
+4. **`AudienceMeter`** alternates between 0.45 and 0.9 for a true 0.5 when its samples lock to bursts of video. Two changes of the sample's length failed; pooling the frames of two samples was not tried.
 
 ## The model that came first
 
