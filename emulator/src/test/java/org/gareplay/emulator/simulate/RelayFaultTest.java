@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import org.gareplay.emulator.KnownIssueError;
 import org.gareplay.emulator.campaign.ScenarioGenerator;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
@@ -224,24 +225,34 @@ class RelayFaultTest extends SimulationFixture {
 
   @Test
   @Tag("long-simulation")
-  @ExpectedToFail("One of two heads that pause during a handover is replaced after 1.5 s")
+  @ExpectedToFail(
+      value = "One of two heads that pause during a handover is replaced after 1.5 s",
+      withExceptions = KnownIssueError.class)
   void headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond() throws IOException {
     String renditions = "'segment_ms':2000,'renditions_mbps':";
-    runSampledScenario(
-        readScenario(
-            "cluster",
-            "seed=5",
-            "duration_s=35",
-            "layout=[{'shape':'grid','columns':3,'rows':2,'width_m':8,'height_m':8,'phones':[70,40,25]}]",
-            "streams=[{'name':'live','mbps':3," + renditions + "[2.4,1.8,1.2,0.6,0.3]}]",
-            "clips=[{'name':'upload','at_s':11,'duration_s':20,'audience':0.3,'median_delay_s':3,"
-                + renditions
-                + "[3.2,2.4,1.6,0.8,0.4]}]",
-            "events=[{'at_s':10,'action':'set','values':{'tower.sector_mbps':6},'duration_s':30},"
-                + "{'at_s':14.2,'action':'pause','duration_s':3,'target':{'role':'head','count':1}},"
-                + "{'at_s':19.1,'action':'crash','duration_s':3,'target':{'role':'edge','count':1}},"
-                + "{'at_s':25.3,'action':'crash','wipe':true,'duration_s':[0.5,3],'target':{'role':'edge'}},"
-                + "{'at_s':28.9,'action':'pause','recover':true,'duration_s':4,'target':{'role':'head','count':2}}]"));
+    Report report =
+        runSampledSimulation(
+            readScenario(
+                "cluster",
+                "seed=5",
+                "duration_s=35",
+                "layout=[{'shape':'grid','columns':3,'rows':2,'width_m':8,'height_m':8,'phones':[70,40,25]}]",
+                "streams=[{'name':'live','mbps':3," + renditions + "[2.4,1.8,1.2,0.6,0.3]}]",
+                "clips=[{'name':'upload','at_s':11,'duration_s':20,'audience':0.3,'median_delay_s':3,"
+                    + renditions
+                    + "[3.2,2.4,1.6,0.8,0.4]}]",
+                "events=[{'at_s':10,'action':'set','values':{'tower.sector_mbps':6},'duration_s':30},"
+                    + "{'at_s':14.2,'action':'pause','duration_s':3,'target':{'role':'head','count':1}},"
+                    + "{'at_s':19.1,'action':'crash','duration_s':3,'target':{'role':'edge','count':1}},"
+                    + "{'at_s':25.3,'action':'crash','wipe':true,'duration_s':[0.5,3],'target':{'role':'edge'}},"
+                    + "{'at_s':28.9,'action':'pause','recover':true,'duration_s':4,'target':{'role':'head','count':2}}]"));
+
+    assertThat(report.formatViolations())
+        .filteredOn(violation -> !violation.startsWith("failover"))
+        .singleElement()
+        .asString()
+        .contains("without sha256");
+    KnownIssueError.runAssertion(() -> assertThat(report.formatViolations()).hasSize(1));
   }
 
   @Test

@@ -57,6 +57,13 @@ abstract class SimulationFixture {
    * {@link DeterminismTest} shows that only the other phones' hashes are missing from the history.
    */
   Report runSampledScenario(Scenario scenario) throws IOException {
+    Report report = runSampledSimulation(scenario);
+    assertThat(report.formatViolations()).singleElement().asString().contains("without sha256");
+    return report;
+  }
+
+  /** Like {@link #runSampledScenario}, but leaves the violations to the caller. */
+  Report runSampledSimulation(Scenario scenario) throws IOException {
     Report report =
         Simulation.runSimulation(
             scenario,
@@ -67,7 +74,6 @@ abstract class SimulationFixture {
                 false,
                 null,
                 timeS -> {}));
-    assertThat(report.formatViolations()).singleElement().asString().contains("without sha256");
     assertThat(report.getNumber("tower_collapses")).isZero();
     return report;
   }
