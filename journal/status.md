@@ -1,35 +1,60 @@
 # Status
 
-Each open target, and its latest figure. Radio figures are emulated, on seeds 301 to 303, and include the [shared checksum](long-frames.md); those of da272c7e do not.
-No rule of the relaying has changed since da272c7e.
+Each open target, and its latest figure. Radio figures are emulated, with the default payload and the [shared checksum](long-frames.md).
+"Now" is 0a7fc5d3 on seeds 901 to 903, which no tuning used. "Before" is cf873cdd, before the allocator, on seeds 301 to 303.
 
 ## The main job
 
-| Scenario | Figure | Target | Now | da272c7e | Met |
+| Scenario | Figure | Target | Now | Before | Met |
 |---|---|---|---|---|---|
-| cameras-stand | `played_mbps` | 3.5 | 1.33, 1.23, 1.19 | Not rerun | No |
-| | `motion_share`; worst stream | 0.9995; 0.997 | 0.9998, 1, 0.9977; 0.9992, 1, 0.9937 | | Two seeds |
-| | Wait p99; switch p95, ms | 900; 300 | 1,128 to 1,371; 229 to 610 | | No |
-| | Tower peak, Mbit/s | 45 | 90 to 97 | | No |
-| goal-stand | `played_mbps` | 3.35 | 0.98, 0.99, 1.33 | 1.20, 1.07, 1.29 | No |
-| | `motion_share`; worst stream | 0.999; 0.995 | 0.9962, 0.9986, 0.9989; 0.991, 0.998, 0.998 | 0.9975, 1, 0.9995 | No |
-| | Wait p99; switch p95, ms | 1,100; 400 | 1,287 to 1,397; 196 to 505 | | No |
-| | Clip start p95, ms; stall share | 800; 0.01 | 1,196, 1,681, 716; 0.145, 0.047, 0.003 | Stalls 0.039, 0.006, 0.006 | One seed |
-| | `clip_mbps`; tower peak | 3.3; 50 | 0.44 to 0.47; 90 to 97 | | No |
-| | Late failovers | 0 | 1, 1, 0 | 2, 0, 1 | No |
-| match-day, 200 ms | `played_mbps` | 3.1 | 2.58, 1.91, 1.89 | 2.55, 2.28, 2.09 | No |
-| | `motion_share`; worst cluster | 0.999; 0.99 | 0.9924, 0.9997, 0.9993; 0.894, 0.987, 0.991 | 0.9987, 0.9963, 0.9995 | One seed |
-| | Failover median, ms; false takeovers | 450; 20 | 536 to 595; 80 to 166 | 578 to 601; 120 to 167 | No |
-| goal-bowl, goal-stadium, arena-20mhz, match day at 80 MHz | `played_mbps` | 2.2, 1.65, 3.1, in full | Not run | | No |
+| cameras-stand | `played_mbps` | 3.5 | 3.73, 3.62, 3.54 | 1.33, 1.23, 1.19 | Yes |
+| | `motion_share`; worst stream | 0.9995; 0.997 | 0.99996, 1, 1; 0.9999, 1, 1 | 0.9977 to 1; 0.9937 to 1 | Yes |
+| | Wait p99, ms | 900 | 784, 690, 680 | 1,128 to 1,371 | Yes |
+| | Switch p95, ms | 300 | 183, 135, 300.3 | 229 to 610 | Two seeds |
+| | Tower peak, Mbit/s | 45 | 36, 36, 34 | 90 to 97 | Yes |
+| goal-stand | `played_mbps` | 3.35 | 3.67, 3.51, 3.47 | 0.98, 0.99, 1.33 | Yes |
+| | `motion_share`; worst stream | 0.999; 0.995 | 0.9997, 0.9999, 0.99997; 0.9993, 0.9992, 0.9999 | 0.9962 to 0.9989 | Yes; development seed 3 had 0.9965 before the roster |
+| | Wait p99, ms | 1,100 | 1,227, 877, 778 | 1,287 to 1,397 | Two seeds |
+| | Switch p95, ms | 400 | 288, 183, 268 | 196 to 505 | Yes |
+| | Clip start p95, ms; stall share | 800; 0.01 | 760, 624, 640; 0.008, 0, 0.001 | 716 to 1,681; up to 0.145 | Yes |
+| | `clip_mbps` | 3.3 | 3.47, 3.52, 3.41 | 0.44 to 0.47 | Yes |
+| | Tower peak, Mbit/s | 50 | 50.4, 43, 37 | 90 to 97 | Two seeds |
+| | Late failovers of nine; the longest, ms | 0 | 0; 277, 283, 305 | 1, 1, 0 | Yes |
+| goal-bowl | `played_mbps` | 2.2 | 1.61 with 2,840 phones, one development seed, with 20 late failovers before the roster | Not run | No |
+| match-day, 200 ms | `played_mbps`; motion; worst cluster | 3.1; 0.999; 0.99 | MATCHDAY | 1.89 to 2.58; 0.9924 to 0.9997; 0.894 to 0.991 | No |
+| goal-stadium, arena-20mhz, match day at 80 MHz | `played_mbps` | 1.65, 3.1, in full | Not run | Not run | No |
+| `campaign --family goal` | Motion; clip start | 0.998; 2 s | FAMILY | Seeds 1 to 4: 0.986 to 0.998; 3.8 to 8.6 s | No |
+
+The comparison with the allocator's ideal, the one with da272c7e ranked by audience, and the demo with four cameras are not built.
+
+One camera, cf873cdd against now, on the same seeds from 901:
+
+| Scenario | Seeds | Before | Now |
+|---|---|---|---|
+| radio-overload, motion | 3 | 0.38, 0.48, 0.47 | 0.44, 0.47, 0.51 |
+| shadowed-members, motion: mean; worst | 12 | 0.993; 0.952 | 0.991; **0.911** (seed 903, which had 0.994) |
+| old-replays: clip start p95; wait p99, ms | 3 | 1,149, 656, 596; 711, 738, 885 | 915, 980, 728; 830, 911, 720 |
+| slow-tower: wait p99, ms; false takeovers | 3 | 1,400 to 1,486; 5 to 7 | 1,047 to 1,084; 0 |
+
+The other single-camera files ran only as far as the tests use them.
 
 ## Failover
 
-The [roster](roster.md) has its function and a model, with a median of 333 ms for crashes on match day. No node calls it yet.
-Of 205 small campaign seeds with a head fault, 184 hold (target 98 %); 6 of their 1,034 failovers are late by detection and 22 by supply.
+The [roster](roster.md) against the leases, on 102 unseen paired seeds of small venues with a fault of a head:
+
+| Figure | Target | Roster | Leases | Met |
+|---|---|---|---|---|
+| Seeds that hold | 98 % | 98 (96 %) | 92 | No |
+| Late by detection; by supply | 0 | 5; 3 | 14; 7 | No. On the 205 development seeds, detection rose from 5 to 9. |
+| False takeovers | A fifth | 103 | 263 | No |
+| `played_mbps`; `motion_share` | No lower | 2.429; 0.928 | 2.437; 0.925 | Within the noise |
+| Lines | 2,800 | 4,776 | 4,634 | No |
+
+Two pinned simulations of failover are [expected to fail](bugs/bug-pinned-seeds-cross-their-limits.md). One of them passed at cf873cdd, and the other between the allocator and the roster.
 
 ## The simulator
 
-[Where the time goes](time-budget.md) has the phases.
+[Where the time goes](time-budget.md) has the phases. These figures are from cf873cdd.
 
 | Figure | Target | Now | Met |
 |---|---|---|---|
@@ -40,30 +65,32 @@ Of 205 small campaign seeds with a head fault, 184 hold (target 98 %); 6 of thei
 
 ## Servers
 
-From 4 cores of an overloaded machine, mostly single runs ([crowd-load.md](crowd-load.md), [uploads-stored-first.md](uploads-stored-first.md)).
+On one machine of 32 cores with the generators, one to three runs each; [benchmarks](../docs/benchmarks.md#cpu-and-delay) has the method. All predate the roster.
 
-| Benchmark | Target | Now | Met |
-|---|---|---|---|
-| `crowd` | 100,000 sessions, p99 20 ms | 5,000 sessions: 17 and 23 ms on 1.7 cores | No |
-| `crowd-faults` | One move per fault, no gap of 1 s | 2,000 sessions: up to 17 moves and 3.3 s | No |
-| `fan-rush` | 40,000 cuts, p99 500 ms | 756 of 1,000 saved, p99 1.5 s | No |
-| `uploads` | 200 durable; previews within 60 s; playing within 10 s | All; 155 s; 9.1 s | Partly; 8 cores were not tried |
-| `fan-out`, `restart` | | Not built | No |
+| Benchmark | Target | Now | cf873cdd | Met |
+|---|---|---|---|---|
+| `crowd` | 100,000 sessions, p99 20 ms, enrolment 60 s | 40,000: 22 to 45 ms, 24 to 28 s. 100,000 overload the machine. | 71 ms, 60 s | No |
+| `crowd-faults` | One move per fault, no gap of 1 s | 40,000: up to 3 moves, 1,059 ms | 2,000: 17 moves, 3.3 s | No |
+| `fan-rush` | 40,000 cuts, p99 500 ms | All saved; 388 and 1,015 ms; exit code 1 in both, also for moves and unverified symbols | HTTP: 3,230 of 10,000 | No |
+| `uploads` | Previews within 60 s; playing within 10 s | 45 and 73 s; 7.8 and 9.5 s | 59 s | One of two runs; no gain shown |
+| `fan-out` | 200 edges, lag p99 100 ms | 40 edges: 32 ms. 200: 14 s, with a generator that its collector limited | Not built | No |
+| `restart` | 10 s | One replica 6.3 to 8.0 s; all three 8.3 to 11.7 s | Not built | Three of six runs |
 
 ## Bugs, features and code
 
 | Area | Done | Open |
 |---|---|---|
-| Lost video and wrong answers | Every listed bug has a fix, and an [independent test](independent-test-of-fixes.md) ran. | The losses that it and the property test found are [known issues](../docs/known-issues.md). `scripts/test-hwsim` has not run to its end since the long frames. |
-| Tests | | [Three pinned simulations](bugs/bug-pinned-seeds-cross-their-limits.md) are expected to fail. Three bounds on the time to publication are wider by the [deadline's fsync](one-deadline-per-segment.md). |
-| Venue features | Moments (median 0.17 s with 16 cameras; the first takes 0.22 to 0.29), accounts, deleting uploads, the Android library, branding, monitoring, the match report | The report lacks plays per replay and delay on phones, and misses its 2 % when a sector has no edge. No container or Android device has run. |
+| Lost video and wrong answers | The losses that the [independent test](independent-test-of-fixes.md) and the property test found have fixes. | Narrower ones are [known issues](../docs/known-issues.md). Nobody else has tested the latest fixes on real processes. `scripts/test-hwsim` has not run to its end since the long frames. |
+| Tests | A second reader checked every changed test. | Weaker than before: a mute head may leave 1 s later; `RosterPropertyTest` has 24 seeds, one edge and no planted errors; two tower limits in `RateControlTest` use the planner's own ratio; the playout checker [excuses a venue without any link](bugs/bug-outcomes-before-any-link.md); three bounds on publication. |
+| Venue features | Moments, accounts, deleting uploads, the Android library, branding, monitoring, the match report | The report lacks plays per replay and delay on phones. No container or Android device has run. |
 | The picture | | Not started |
-| Code and manual | Seven server modules, the known issues' page, this index | `docs/protocol.md` and `docs/benchmarks.md` are not rewritten; most of the latter's figures predate the shared checksum. `ClusterScheduler` and `PeerMonitor` are not split. |
-| Promise check | `promise-check/run slice` in CI; `scripts/rehearse` passed at 7072cbe8 | The full check and the run on several hosts |
+| Code and manual | Seven server modules; `ClusterScheduler` is split; the redesigned parts of `docs/protocol.md` | Its glossary and diagram. Most of `docs/benchmarks.md` is from older commits. Replication's `PeerMonitor` is not split. |
+| Promise check | `promise-check/run slice` in CI | The independent check of the redesign, the full check, and the run on several hosts |
 
 ## What stands in the way
 
-1. **Single-seed tests of a marginal protocol.** Any change of timing fails some of them, which blocked the batches and the [gradual return to an edge](crowd-load.md).
-   Two of their scenarios fail on 4 and 10 of 20 seeds without any change. Fix those causes, and test several seeds, before the allocator.
-2. **A phone's timers** take 48 % of its simulated cost, and frames 23 %. Only changes of behaviour make them cheaper.
-3. **The exact rank** takes about 45 % of a campaign seed, and two cheaper methods [gained nothing](joint-decoding.md).
+1. **Each camera costs about 0.35 Mbit/s** beyond its bitrate, in tiny generations and records ([allocator](utility-allocator.md)). That limits the bowl and narrow channels.
+2. **Replays under faults.** An edge's crash stalls a push, and the origin commits an upload one segment at a time, 22 ms each ([pushes](clip-push.md)).
+3. **Admission and recovery.** One `admit` method (1e163638) and more slots for slow recoveries (883e9d56) are in the history, but not in the tree ([top-ups](top-ups.md)).
+4. **100,000 sessions** need about 28 cores of edges and 19 of generators, by extrapolation. Control messages are not batched.
+5. **The simulator.** A phone's timers take 48 % of its cost; the [batches](frame-batches.md) are still reverted.
