@@ -49,6 +49,7 @@ public final class ClusterScheduler {
   private final HeadLinks links;
   private final ShareCutter cutter;
   private final Striper striper;
+  private final SecondPasses secondPasses = new SecondPasses();
   private final LiveSupply live;
   private final SavedSupply saved;
   private final RemoteSupply remoteSupply;
@@ -266,7 +267,7 @@ public final class ClusterScheduler {
     if (closing != null) {
       striper.addShare(closing);
     }
-    striper.addShare(
+    Share share =
         cutter.cutLiveShare(
             nowUs,
             entry,
@@ -274,7 +275,8 @@ public final class ClusterScheduler {
             catalogue.getDirectory().playoutDelayMs(),
             (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)
                 - saved.getRecoveryHorizonUs(nowUs),
-            saved.isSaturatedByRecovery(nowUs)));
+            saved.isSaturatedByRecovery(nowUs));
+    striper.addShare(secondPasses.takeFirstPass(share, current));
     remoteSupply.supplyGeneration(nowUs, entry);
   }
 
@@ -289,6 +291,7 @@ public final class ClusterScheduler {
     List<HeadLink> senders = stripeLiveVideo(nowUs, window);
     sendUnpacedShares(nowUs, current, senders);
     long horizonUs = Math.max(HORIZON_US, saved.getRecoveryHorizonUs(nowUs));
+    sendSecondPasses(nowUs, current, senders, horizonUs);
     while (senders.stream().anyMatch(link -> hasRoom(nowUs, link, horizonUs))
         && !striper.hasPendingShares()) {
       boolean supplied =
@@ -310,6 +313,24 @@ public final class ClusterScheduler {
     }
   }
 
+  private void sendSecondPasses(
+      long nowUs, ClusterPart current, List<HeadLink> senders, long horizonUs) {
+    while (true) {
+      boolean free =
+          !striper.hasPendingShares()
+              && senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, horizonUs));
+      Share share = secondPasses.pollShare(nowUs, free, catalogue.getDirectory().playoutDelayMs());
+      if (share == null) {
+        return;
+      }
+      striper.addShare(share);
+      if (!senders.isEmpty()) {
+        striper.sendShares(
+            nowUs, current, BURST_RATE_FACTOR * sector.getAllowanceKbps(current), senders);
+      }
+    }
+  }
+
   /**
    * Recovery may queue at a head, where live video overtakes it, but not in the head's downlink.
    */
@@ -320,6 +341,7 @@ public final class ClusterScheduler {
 
   private boolean hasWork(ClusterPart current) {
     return live.isBehind()
+        || !secondPasses.isEmpty()
         || striper.hasPendingShares()
         || !saved.getQueue().isEmpty()
         || cutter.hasOptionalFrames(current.radio().getAggregation());

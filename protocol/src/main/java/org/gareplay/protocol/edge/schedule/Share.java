@@ -36,20 +36,34 @@ record Share(
     return symbols.size() * entry.info.getSymbolBytes();
   }
 
-  /** Returns the first {@code symbolCount} symbols, with the record's broadcasts. */
-  Share takePrefix(int symbolCount) {
+  int getFrameCount() {
+    return symbols.size() + recodedCount;
+  }
+
+  /**
+   * Returns the first {@code frameCount} frames, supplied ones first, with the record's broadcasts.
+   */
+  Share takePrefix(int frameCount) {
+    int symbolCount = Math.min(frameCount, symbols.size());
     return new Share(
-        createdAtUs, entry, purpose, symbols.subList(0, symbolCount), 0, broadcastCount, holders);
+        createdAtUs,
+        entry,
+        purpose,
+        symbols.subList(0, symbolCount),
+        frameCount - symbolCount,
+        broadcastCount,
+        holders);
   }
 
   /** Returns what {@link #takePrefix} leaves. */
-  Share dropPrefix(int symbolCount) {
+  Share dropPrefix(int frameCount) {
+    int symbolCount = Math.min(frameCount, symbols.size());
     return new Share(
         createdAtUs,
         entry,
         purpose,
         symbols.subList(symbolCount, symbols.size()),
-        recodedCount,
+        recodedCount - (frameCount - symbolCount),
         0,
         holders);
   }
