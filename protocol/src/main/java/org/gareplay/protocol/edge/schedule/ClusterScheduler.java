@@ -137,7 +137,7 @@ public final class ClusterScheduler {
                 sector.getAllowanceKbps(current), links.getDownlinkKbps(nowUs, regularHeadCount)),
         topUpSlotCount,
         remoteGroup,
-        saved.isDownlinkLimited(nowUs) && leases.getSessions().size() > 1,
+        saved.isRecoverySlow(nowUs) && leases.getSessions().size() > 1,
         leases.getSessions().stream()
             .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
             .map(session -> session.getStatus().ticket().block())

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.time.Times;
@@ -62,6 +63,12 @@ final class SavedSupply {
     return replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0;
   }
 
+  /** Returns whether a recovery needs more downloader slots, for heads or for direct downloads. */
+  boolean isRecoverySlow(long nowUs) {
+    return isDownlinkLimited(nowUs)
+        || nowUs - recoveryRequestedAtUs < 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
+  }
+
   /** Returns whether the heads' downlinks limit a recovery. */
   boolean isDownlinkLimited(long nowUs) {
     return nowUs < furtherDownlinkUntilUs;
@@ -71,7 +78,7 @@ final class SavedSupply {
   void reviewDownlinks(long nowUs, ClusterPart part) {
     boolean limited =
         isDownlinkLimited(nowUs)
-            || (part.hasSpareAirtime() && isTowerTooSlow(nowUs, part.zone().load().towerDemand()));
+            || (part.hasSpareAirtime() && isTowerTooSlow(nowUs, part.zone().load()));
     if (limited && replays.hasRecovery(nowUs)) {
       furtherDownlinkUntilUs = nowUs + 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
     }
@@ -122,8 +129,11 @@ final class SavedSupply {
   }
 
   /** Phones ask the tower only once they are late, but a long backlog shows that at once. */
-  private boolean isTowerTooSlow(long nowUs, double towerDemand) {
-    return towerDemand > 1
+  private boolean isTowerTooSlow(long nowUs, Load load) {
+    double towerDemand = load.towerDemand();
+    // Further heads take the slots of direct downloads, and add nothing where the radio is the
+    // limit.
+    return towerDemand > Math.max(1, load.airtimeDemand() / 2)
         && (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
             || towerDemand * replays.getRecoveryMs(nowUs) > MAX_RECOVERY_TRANSFER_MS);
   }
