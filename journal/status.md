@@ -21,9 +21,11 @@ Each open target, and its latest figure. Radio figures are emulated, with the de
 | | Tower peak, Mbit/s | 50 | 50.4, 43, 37 | 90 to 97 | Two seeds |
 | | Late failovers of nine; the longest, ms | 0 | 0; 277, 283, 305 | 1, 1, 0 | Yes |
 | goal-bowl | `played_mbps` | 2.2 | 1.61 with 2,840 phones, one development seed, with 20 late failovers before the roster | Not run | No |
-| match-day, 200 ms | `played_mbps`; motion; worst cluster | 3.1; 0.999; 0.99 | MATCHDAY | 1.89 to 2.58; 0.9924 to 0.9997; 0.894 to 0.991 | No |
+| match-day, 200 ms | `played_mbps`; motion; worst cluster | 3.1; 0.999; 0.99 | Seed 901 only: 2.59; 0.9974; 0.978 | 1.89 to 2.58; 0.9924 to 0.9997; 0.894 to 0.991 | No |
+| | Wait p50; p99, ms; `tower_copies` | 400; 1,300; 0.6 | 483; 1,210; 0.48 | 355 to 378; 928 to 1,327; 0.43 to 0.60 | The median is worse |
+| | Late failovers; median, ms; false takeovers | 0; 450; 20 | **One head never replaced** (phone 5562, cluster 55, at 21.1 s; not traced); 395; 21 | Median 536 to 595; 80 to 166 | Only the median |
 | goal-stadium, arena-20mhz, match day at 80 MHz | `played_mbps` | 1.65, 3.1, in full | Not run | Not run | No |
-| `campaign --family goal` | Motion; clip start | 0.998; 2 s | FAMILY | Seeds 1 to 4: 0.986 to 0.998; 3.8 to 8.6 s | No |
+| `campaign --family goal` | Motion; clip start | 0.998; 2 s | Not run on this commit. On development seeds, motion was as low as 0.992, and some clips started after 3 to 19 s. | Seeds 1 to 4: 0.986 to 0.998; 3.8 to 8.6 s | No |
 
 The comparison with the allocator's ideal, the one with da272c7e ranked by audience, and the demo with four cameras are not built.
 
