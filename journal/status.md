@@ -1,31 +1,52 @@
 # Status
 
 Each open target, and its latest figure. Radio figures are emulated, with the default payload and the [shared checksum](long-frames.md).
-"Now" is 0a7fc5d3 on seeds 901 to 903, which no tuning used. "Before" is cf873cdd, before the allocator, on seeds 301 to 303.
+"Now" is 0b70f00f, the last change of the product, and "before" is cf873cdd, before the allocator. They ran alternately on seeds 901 to 903, which no tuning used.
 
 ## The main job
 
 | Scenario | Figure | Target | Now | Before | Met |
 |---|---|---|---|---|---|
-| cameras-stand | `played_mbps` | 3.5 | 3.73, 3.62, 3.54 | 1.33, 1.23, 1.19 | Yes |
-| | `motion_share`; worst stream | 0.9995; 0.997 | 0.99996, 1, 1; 0.9999, 1, 1 | 0.9977 to 1; 0.9937 to 1 | Yes |
-| | Wait p99, ms | 900 | 784, 690, 680 | 1,128 to 1,371 | Yes |
-| | Switch p95, ms | 300 | 183, 135, 300.3 | 229 to 610 | Two seeds |
-| | Tower peak, Mbit/s | 45 | 36, 36, 34 | 90 to 97 | Yes |
-| goal-stand | `played_mbps` | 3.35 | 3.67, 3.51, 3.47 | 0.98, 0.99, 1.33 | Yes |
-| | `motion_share`; worst stream | 0.999; 0.995 | 0.9997, 0.9999, 0.99997; 0.9993, 0.9992, 0.9999 | 0.9962 to 0.9989 | Yes; development seed 3 had 0.9965 before the roster |
-| | Wait p99, ms | 1,100 | 1,227, 877, 778 | 1,287 to 1,397 | Two seeds |
-| | Switch p95, ms | 400 | 288, 183, 268 | 196 to 505 | Yes |
-| | Clip start p95, ms; stall share | 800; 0.01 | 760, 624, 640; 0.008, 0, 0.001 | 716 to 1,681; up to 0.145 | Yes |
-| | `clip_mbps` | 3.3 | 3.47, 3.52, 3.41 | 0.44 to 0.47 | Yes |
-| | Tower peak, Mbit/s | 50 | 50.4, 43, 37 | 90 to 97 | Two seeds |
-| | Late failovers of nine; the longest, ms | 0 | 0; 277, 283, 305 | 1, 1, 0 | Yes |
+| cameras-stand | `played_mbps` | 3.5 | 3.73, 3.62, 3.54 | 1.34, 0.77, 1.33 | Yes |
+| | `motion_share`; worst stream | 0.9995; 0.997 | 0.99996, 1, 1; 0.9999, 1, 1 | 0.9999 to 1; 0.9993 to 1 | Yes |
+| | Wait p99, ms | 900 | 784, 690, 680 | 1,035, 595, 1,089 | Yes |
+| | Switch p95, ms | 300 | 183, 135, 300.3 | 90, 47, 261 | Two seeds |
+| | Tower peak, Mbit/s | 45 | 36, 36, 34 | 80, 88, 79 | Yes |
+| goal-stand | `played_mbps` | 3.35 | 3.67, 3.51, 3.47 | 1.02, 0.99, 1.31 | Yes |
+| | `motion_share`; worst stream | 0.999; 0.995 | 0.9997, 0.9999, 0.99997; 0.9993, 0.9992, 0.9999 | 0.9988, 0.9999, 0.9984 | Yes; development seed 3 had 0.9965 before the roster |
+| | Wait p99, ms | 1,100 | 1,227, 877, 778 | 1,249, 1,014, 1,354 | Two seeds |
+| | Switch p95, ms | 400 | 288, 183, 268 | 382, 123, 336 | Yes |
+| | Clip start p95, ms; stall share | 800; 0.01 | 760, 624, 640; 0.008, 0, 0.001 | 850, 398, 1,224; 0.047, 0, 0.094 | Yes |
+| | `clip_mbps` | 3.3 | 3.47, 3.52, 3.41 | 0.40, 0.42, 0.49 | Yes |
+| | Tower peak, Mbit/s | 50 | 50.4, 43, 37 | 80, 88, 92 | Two seeds |
+| | Late failovers of nine; the longest, ms | 0 | 0; 277, 283, 305 | 0; 427, 432, 421 | Yes |
 | goal-bowl | `played_mbps` | 2.2 | 1.61 with 2,840 phones, one development seed, with 20 late failovers before the roster | Not run | No |
-| match-day, 200 ms | `played_mbps`; motion; worst cluster | 3.1; 0.999; 0.99 | Seed 901 only: 2.59; 0.9974; 0.978 | 1.89 to 2.58; 0.9924 to 0.9997; 0.894 to 0.991 | No |
-| | Wait p50; p99, ms; `tower_copies` | 400; 1,300; 0.6 | 483; 1,210; 0.48 | 355 to 378; 928 to 1,327; 0.43 to 0.60 | The median is worse |
-| | Late failovers; median, ms; false takeovers | 0; 450; 20 | **One head never replaced** (phone 5562, cluster 55, at 21.1 s; not traced); 395; 21 | Median 536 to 595; 80 to 166 | Only the median |
+| match-day, 200 ms | `played_mbps` | 3.1 | 2.59, 2.58, 2.27 | 2.63, 2.25, 1.86 | No |
+| | `motion_share`; worst cluster | 0.999; 0.99 | 0.9974, 0.9977, 0.99999; 0.978, 0.975, 0.999 | 0.9932, 0.9987, 0.9999; 0.927, 0.987, 0.995 | One seed |
+| | Wait p50; p99, ms | 400; 1,300 | 483, 478, 410; 1,210, 1,224, 928 | 405, 378, 348; 1,259, 971, 866 | Only the p99; the median is worse |
+| | `tower_copies` | 0.6 | 0.48, 0.49, 0.30 | 0.62, 0.50, 0.45 | Yes |
+| | Late failovers of 111 | 0 | **1**, 0, 0. Phone 5562 of cluster 55, lost at 21.1 s, is never replaced; not traced. | 0, 0, 0 | No; worse |
+| | Failover median, ms; false takeovers | 450; 20 | 395, 400, 371; 21, 20, 40 | 533, 570, 602; 88, 108, 135 | The median; one seed |
 | goal-stadium, arena-20mhz, match day at 80 MHz | `played_mbps` | 1.65, 3.1, in full | Not run | Not run | No |
-| `campaign --family goal` | Motion; clip start | 0.998; 2 s | Not run on this commit. On development seeds, motion was as low as 0.992, and some clips started after 3 to 19 s. | Seeds 1 to 4: 0.986 to 0.998; 3.8 to 8.6 s | No |
+| `campaign --family goal`, 12 seeds | Seeds with motion 0.998; with clips within 2 s | All | 5; 9 | 4; 3 | No |
+
+The goal family, before and now. The mean bitrate rose from 1.55 to 2.00 Mbit/s, but **the mean motion fell from 0.9885 to 0.9845**, mostly on seeds 900001 and 900002, which are not traced.
+Clips have a lower bitrate on six seeds. No run broke a promise.
+
+| Seed | `played_mbps` | `motion_share` | Clip start p95, ms | Stall share | `clip_mbps` | Tower peak |
+|---|---|---|---|---|---|---|
+| 900001 | 0.47; 1.13 | 0.9525; 0.9308 | 3572; 4226 | 0.026; 0.109 | 0.39; 0.57 | 27; 28 |
+| 900002 | 2.18; 2.59 | 0.9964; 0.9198 | 609; 806 | 0.002; 0.004 | 1.50; 1.95 | 49; 50 |
+| 900003 | 1.50; 1.14 | 0.9900; 0.9970 | 16550; 4086 | 0.422; 0.288 | 0.79; 0.44 | 59; 34 |
+| 900004 | 1.93; 2.82 | 0.9890; 0.9984 | 5143; 1282 | 0.353; 0.000 | 0.48; 1.57 | 54; 32 |
+| 900005 | 0.78; 0.85 | 0.9946; 0.9986 | 4640; 1438 | 0.038; 0.008 | 0.40; 0.94 | 46; 13 |
+| 900006 | 1.08; 1.35 | 0.9866; 0.9907 | 1948; 1624 | 0.010; 0.002 | 1.33; 0.96 | 30; 30 |
+| 900007 | 0.61; 1.02 | 0.9990; 0.9993 | 2534; 1111 | 0.005; 0.000 | 0.66; 0.61 | 81; 39 |
+| 900008 | 1.86; 1.39 | 0.9996; 0.9969 | 4190; 1254 | 0.010; 0.013 | 0.93; 0.48 | 39; 29 |
+| 900009 | 4.02; 4.02 | 1.0000; 1.0000 | 180; 357 | 0.000; 0.000 | 4.07; 4.07 | 72; 56 |
+| 900010 | 0.61; 1.49 | 0.9843; 0.9974 | 2254; 728 | 0.052; 0.000 | 2.35; 0.50 | 48; 22 |
+| 900011 | 1.18; 2.82 | 0.9982; 0.9982 | 5828; 1836 | 0.089; 0.018 | 0.50; 0.89 | 81; 32 |
+| 900012 | 2.33; 3.39 | 0.9718; 0.9865 | 11271; 2084 | 0.090; 0.114 | 1.60; 1.27 | 48; 41 |
 
 The comparison with the allocator's ideal, the one with da272c7e ranked by audience, and the demo with four cameras are not built.
 
@@ -91,7 +112,8 @@ On one machine of 32 cores with the generators, one to three runs each; [benchma
 
 ## What stands in the way
 
-1. **Each camera costs about 0.35 Mbit/s** beyond its bitrate, in tiny generations and records ([allocator](utility-allocator.md)). That limits the bowl and narrow channels.
+1. **The allocator does not yet hold everywhere.** Trace goal seeds 900002 and 900001, the head that match day never replaces, and `shadowed-members` seed 903 first.
+   **Each camera also costs about 0.35 Mbit/s** beyond its bitrate, in tiny generations and records ([allocator](utility-allocator.md)). That limits the bowl and narrow channels.
 2. **Replays under faults.** An edge's crash stalls a push, and the origin commits an upload one segment at a time, 22 ms each ([pushes](clip-push.md)).
 3. **Admission and recovery.** One `admit` method (1e163638) and more slots for slow recoveries (883e9d56) are in the history, but not in the tree ([top-ups](top-ups.md)).
 4. **100,000 sessions** need about 28 cores of edges and 19 of generators, by extrapolation. Control messages are not batched.

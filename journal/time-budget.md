@@ -54,3 +54,16 @@ The run now takes 23 times the limit. The phones' 3,100 to 3,500 thread-seconds 
 ## Single requests
 
 For a fan, the request is a segment. In the latest runs it plays 355 to 378 ms after its capture ends (median), and the slowest 1 % after 928 to 1,327 ms.
+
+## After the allocator and the roster
+
+0b70f00f against cf873cdd, alternately on seeds 901 to 903. Each run had match day on 20 threads beside six smaller venues, so these times are no benchmark of the simulator, and the phases were not split again.
+All seven took 6,896, 6,936 and 6,566 core-seconds, against 7,702, 7,353 and 6,815, while carrying more video.
+
+| A segment's wait after its capture, ms | Median, before | Now | p99, before | Now |
+|---|---|---|---|---|
+| cameras-stand | 182 to 250 | 250 to 262 | 595 to 1,089 | 680 to 784 |
+| goal-stand | 214 to 293 | 253 to 288 | 1,014 to 1,354 | 778 to 1,227 |
+| match-day | 348 to 405 | 410 to 483 | 866 to 1,259 | 928 to 1,224 |
+
+[Top-ups](top-ups.md) accounts for the tower's bytes, and [the allocator](utility-allocator.md) for the air.
