@@ -33,6 +33,7 @@ public record SeedResult(
   private static final List<String> FIGURE_KEYS =
       List.of(
           "played_mbps",
+          "ideal_mbps",
           "motion_share",
           "clip_mbps",
           "clip_start_p95_ms",

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
 import org.gareplay.emulator.channel.TransmitListener;
 import org.gareplay.emulator.channel.WindowExecutor;
 import org.gareplay.emulator.harness.Harness;
 import org.gareplay.emulator.harness.ProtocolPlugins;
 import org.gareplay.emulator.plugin.ProtocolPlugin;
+import org.gareplay.emulator.report.CapacityScorer;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.report.RunRecorder;
@@ -39,8 +41,11 @@ public final class Simulation {
   private final TransmitListener transmitListener;
   private final PhaseTimer timer = new PhaseTimer();
   private final ParallelPhaseProfile profile;
+  private final CapacityScorer capacityScorer;
 
-  private Simulation(VirtualDriver driver, WindowExecutor executor, int threadCount) {
+  private Simulation(
+      Scenario scenario, VirtualDriver driver, WindowExecutor executor, int threadCount) {
+    capacityScorer = new CapacityScorer(scenario.streams(), scenario.warmupS());
     this.driver = driver;
     this.executor = executor;
     harness = driver.context.harness();
@@ -76,7 +81,7 @@ public final class Simulation {
     long startNs = System.nanoTime();
     try (WindowExecutor executor = new WindowExecutor(options.threadCount());
         VirtualDriver driver = new VirtualDriver(scenario, options, plugin, executor)) {
-      Simulation simulation = new Simulation(driver, executor, options.threadCount());
+      Simulation simulation = new Simulation(scenario, driver, executor, options.threadCount());
       try {
         simulation.runWindows(options.progressListener());
       } catch (IllegalArgumentException e) {
@@ -96,16 +101,15 @@ public final class Simulation {
             .writeFile(options.outputDirectory().resolve(RunRecorder.TRACE_FILE_NAME));
       }
       double wallS = (System.nanoTime() - startNs) / 1e9;
+      Map<String, Object> extras = new TreeMap<>(simulation.capacityScorer.getScores());
+      extras.put("wall_s_by_phase", simulation.timer.getSecondsByPhase());
+      extras.put("parallel_phase", simulation.profile.createSummary());
       return harness.finishRun(
           new Measurements.Run("simulate", driver.getPayloadPhoneCount(), wallS),
           options.payloadMode() == SimulationOptions.PayloadMode.COUNT
               ? List.of("Payload mode count ignores linear dependence; results are optimistic.")
               : List.of(),
-          Map.of(
-              "wall_s_by_phase",
-              simulation.timer.getSecondsByPhase(),
-              "parallel_phase",
-              simulation.profile.createSummary()));
+          extras);
     }
   }
 
@@ -117,6 +121,9 @@ public final class Simulation {
       long endUs =
           Math.min(startUs + WINDOW_US, Math.min(harness.getNextEventUs(), harness.getEndUs()));
       runWindow(startUs, endUs);
+      if (endUs / 1_000_000 > startUs / 1_000_000) {
+        capacityScorer.addSecond(driver.listEdgeStatuses());
+      }
       startUs = endUs;
       if (startUs >= nextProgressUs) {
         progressListener.accept(startUs / 1e6);

@@ -28,6 +28,7 @@ import org.gareplay.emulator.tower.TowerListener;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.Upload;
@@ -102,6 +103,10 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
 
   int getPayloadPhoneCount() {
     return payloadPhones.cardinality();
+  }
+
+  List<EdgeStatus> listEdgeStatuses() {
+    return backbone.edges.stream().flatMap(edge -> edge.findStatus().stream()).toList();
   }
 
   List<WindowTask> listServerTasks() {

@@ -3,9 +3,11 @@ package org.gareplay.emulator.simulate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.wire.Counters;
@@ -47,6 +49,11 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
     Map<String, Long> sums = earlierCounters.toMap();
     getProcessCounters().forEach((name, count) -> sums.merge(name, count, Long::sum));
     return sums;
+  }
+
+  /** Returns nothing while the process is down. */
+  Optional<EdgeStatus> findStatus() {
+    return Optional.ofNullable(getProcess()).map(feed -> feed.getEdgeStatus(getServerTimeUs()));
   }
 
   @Override
@@ -102,8 +109,7 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
   }
 
   private Map<String, Long> getProcessCounters() {
-    OriginFeed feed = getProcess();
-    return feed == null ? Map.of() : feed.getEdgeStatus(getServerTimeUs()).counters();
+    return findStatus().map(EdgeStatus::counters).orElse(Map.of());
   }
 
   private void sendToOrigin(int replicaId, byte[] message) {
