@@ -13,12 +13,29 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param playedStreamId the stream of the outcomes, which is another one after a switch
  * @param outcomeCounts the numbers of full, reduced, key-only and skipped segments
  * @param playedBytes the summed size of the full and reduced segments
+ * @param earlierUnconfirmed whether the phone has sent an earlier report that it may still repeat
  */
 public record PlaybackReport(
-    int streamId, int playedStreamId, List<Integer> outcomeCounts, int playedBytes) {
+    int streamId,
+    int playedStreamId,
+    List<Integer> outcomeCounts,
+    int playedBytes,
+    boolean earlierUnconfirmed) {
   public static final PlaybackReport NONE = new PlaybackReport(0, Collections.emptyList(), 0);
 
+  /**
+   * A phone repeats an unconfirmed report after this time on its clock. It outlasts any queue on
+   * the tower, so that few reports are repeated needlessly.
+   */
+  public static final long CONFIRMATION_TIMEOUT_US = 15_000_000;
+
   private static final int SWITCHED_FLAG = 1;
+  private static final int UNCONFIRMED_FLAG = 2;
+
+  public PlaybackReport(
+      int streamId, int playedStreamId, List<Integer> outcomeCounts, int playedBytes) {
+    this(streamId, playedStreamId, outcomeCounts, playedBytes, /* earlierUnconfirmed= */ false);
+  }
 
   public PlaybackReport(int streamId, List<Integer> outcomeCounts, int playedBytes) {
     this(streamId, streamId, outcomeCounts, playedBytes);
@@ -26,17 +43,23 @@ public record PlaybackReport(
 
   public static PlaybackReport readFrom(WireReader reader) {
     int streamId = reader.readInt32();
-    boolean switched =
-        WireReader.checkRange("playback flags", reader.readUint8(), 0, SWITCHED_FLAG)
-            == SWITCHED_FLAG;
-    int playedStreamId = switched ? reader.readInt32() : streamId;
+    int flags =
+        WireReader.checkRange(
+            "playback flags", reader.readUint8(), 0, SWITCHED_FLAG | UNCONFIRMED_FLAG);
+    int playedStreamId = (flags & SWITCHED_FLAG) != 0 ? reader.readInt32() : streamId;
     List<Integer> counts = new ArrayList<>();
     for (int count = WireReader.checkRange("outcome count", reader.readUint8(), 0, 4);
         count > 0;
         count--) {
       counts.add(reader.readUint8());
     }
-    return new PlaybackReport(streamId, playedStreamId, counts, reader.readInt32());
+    return new PlaybackReport(
+        streamId, playedStreamId, counts, reader.readInt32(), (flags & UNCONFIRMED_FLAG) != 0);
+  }
+
+  public PlaybackReport withEarlierUnconfirmed() {
+    return new PlaybackReport(
+        streamId, playedStreamId, outcomeCounts, playedBytes, /* earlierUnconfirmed= */ true);
   }
 
   public boolean hasOutcomes() {
@@ -44,7 +67,11 @@ public record PlaybackReport(
   }
 
   public WireWriter writeTo(WireWriter writer) {
-    writer.writeInt32(streamId).writeInt8(playedStreamId == streamId ? 0 : SWITCHED_FLAG);
+    writer
+        .writeInt32(streamId)
+        .writeInt8(
+            (playedStreamId == streamId ? 0 : SWITCHED_FLAG)
+                | (earlierUnconfirmed ? UNCONFIRMED_FLAG : 0));
     if (playedStreamId != streamId) {
       writer.writeInt32(playedStreamId);
     }

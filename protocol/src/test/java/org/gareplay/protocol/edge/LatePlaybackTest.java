@@ -78,6 +78,32 @@ class LatePlaybackTest {
   }
 
   @Test
+  void shouldIdentifyAnUnconfirmedReportThatAConfirmedOneFollows() {
+    playUnreportedSegment();
+    phone.subscribeStream("goal-camera");
+    network.interceptor =
+        (link, message) -> link == TestNetwork.Link.DOWNLINK ? List.of() : List.of(message);
+    network.runFor(SECOND_US / 20);
+    network.interceptor = (link, message) -> List.of(message);
+    phone.subscribeStream("live");
+    network.streamSegments(3);
+    phone.subscribeStream(null);
+    network.runFor(SECOND_US);
+    network.edges.get(0).phonesConnected = false;
+
+    assertEachOutcomeCountedOnce();
+    assertThat(samples.get(1).lateViewing()).hasSize(1);
+  }
+
+  @Test
+  void shouldKeepOnlyTheLatestIdOfAPhoneWhoseReportsAreConfirmed() {
+    network.streamSegments(30);
+    takeSamples();
+
+    assertThat(samples.get(0).unsettledReportIds()).hasSizeLessThan(2);
+  }
+
+  @Test
   void shouldCountUnderTheNewCameraAfterALostSwitch() {
     network.interceptor =
         (link, message) -> link == TestNetwork.Link.UPLINK ? List.of() : List.of(message);

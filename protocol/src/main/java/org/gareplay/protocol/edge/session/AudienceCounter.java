@@ -2,8 +2,8 @@ package org.gareplay.protocol.edge.session;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,16 +80,17 @@ public final class AudienceCounter {
     }
   }
 
+  /** {@code sentAtUs} is the report's first transmission, on the phone's clock. */
+  private record SentReport(long id, long sentAtUs) {}
+
   private static final class Reporter {
     final Allowance allowance = new Allowance();
     final Allowance lateAllowance = new Allowance();
     private final long[] reportTimesUs = new long[REMEMBERED_REPORT_COUNT];
     private long reportCount;
 
-    /** The reports of the phone's latest message, and when that arrived. */
-    List<Long> latestReportIds = Collections.emptyList();
-
-    long latestAtUs;
+    /** The counted reports that the phone may repeat elsewhere, until its next status tells. */
+    final List<SentReport> recentReports = new ArrayList<>(1);
 
     boolean isDuplicate(long reportedAtUs) {
       return Arrays.stream(reportTimesUs)
@@ -108,8 +109,8 @@ public final class AudienceCounter {
   private final Map<Integer, Reporter> reportersByPhoneId = new HashMap<>();
   private final Map<LateKey, Viewing> lateViewing = new HashMap<>();
 
-  /** The last reports before each interruption of a phone's contact with this edge. */
-  private final Set<Long> interruptedReportIds = new LinkedHashSet<>();
+  /** The counted reports that a phone may have repeated to another edge. */
+  private final Set<Long> repeatableReportIds = new LinkedHashSet<>();
 
   private final byte[] secret;
   private Directory directory = Directory.EMPTY;
@@ -156,14 +157,18 @@ public final class AudienceCounter {
   /** Adds the {@code report} of a status. */
   public void addReport(
       long nowUs, int phoneId, int block, long reportedAtUs, PlaybackReport report) {
+    Reporter known = reportersByPhoneId.get(phoneId);
+    if (known != null) {
+      settleReports(known, reportedAtUs, report.earlierUnconfirmed());
+    }
     Camera camera = camerasByStreamId.get(report.playedStreamId());
     if (camera != null && report.hasOutcomes()) {
       Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
       reporter.addReportTime(reportedAtUs);
-      setLatestReports(
-          nowUs, reporter, Collections.singletonList(deriveReportId(phoneId, reportedAtUs)));
       Viewing added = takeViewing(nowUs / 1000, camera, reporter.allowance, report);
       if (added.sumSubscribedMs() > 0) {
+        reporter.recentReports.add(
+            new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs));
         viewing
             .computeIfAbsent(camera.getName(), key -> new HashMap<>())
             .merge(block, added, Viewing::addViewing);
@@ -174,7 +179,6 @@ public final class AudienceCounter {
   /** Adds the reports of this match that this edge has not counted, each at its original time. */
   public void addLateReports(long nowUs, int phoneId, int block, LatePlayback late) {
     Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
-    List<Long> reportIds = new ArrayList<>();
     for (LatePlayback.Entry entry : late.entries()) {
       Camera camera = camerasByStreamId.get(entry.report().playedStreamId());
       long ageMs = (late.sentAtUs() - entry.reportedAtUs()) / 1000;
@@ -191,7 +195,7 @@ public final class AudienceCounter {
       if (added.sumSubscribedMs() > 0) {
         long reportId = deriveReportId(phoneId, entry.reportedAtUs());
         if (!entry.sentBefore()) {
-          reportIds.add(reportId);
+          reporter.recentReports.add(new SentReport(reportId, late.sentAtUs()));
         }
         lateViewing.merge(
             new LateKey(timeMs / 1000, camera.getName(), block, entry.sentBefore() ? reportId : 0),
@@ -199,7 +203,6 @@ public final class AudienceCounter {
             Viewing::addViewing);
       }
     }
-    setLatestReports(nowUs, reporter, reportIds);
   }
 
   private long deriveReportId(int phoneId, long reportedAtUs) {
@@ -215,15 +218,20 @@ public final class AudienceCounter {
   }
 
   /**
-   * A phone that goes on reporting at its interval gets the answers, so it repeats nothing
-   * elsewhere.
+   * Forgets an id only on proof that no other edge gets its report: a status that precedes the
+   * report's first repetition shows that it is confirmed.
    */
-  private void setLatestReports(long nowUs, Reporter reporter, List<Long> reportIds) {
-    if (nowUs - reporter.latestAtUs > 1000L * PlaybackLedger.REPORT_TIMEOUT_MS) {
-      interruptedReportIds.addAll(reporter.latestReportIds);
+  private void settleReports(Reporter reporter, long statusAtUs, boolean earlierUnconfirmed) {
+    for (Iterator<SentReport> reports = reporter.recentReports.iterator(); reports.hasNext(); ) {
+      SentReport sent = reports.next();
+      long ageUs = statusAtUs - sent.sentAtUs();
+      if (ageUs <= 0 || ageUs >= PlaybackReport.CONFIRMATION_TIMEOUT_US) {
+        repeatableReportIds.add(sent.id());
+        reports.remove();
+      } else if (!earlierUnconfirmed) {
+        reports.remove();
+      }
     }
-    reporter.latestReportIds = reportIds;
-    reporter.latestAtUs = nowUs;
   }
 
   private Viewing takeViewing(
@@ -272,8 +280,10 @@ public final class AudienceCounter {
                     key.reportId(),
                     sum)));
     lateViewing.clear();
-    List<Long> unsettledIds = new ArrayList<>(interruptedReportIds);
-    reportersByPhoneId.values().forEach(reporter -> unsettledIds.addAll(reporter.latestReportIds));
+    List<Long> unsettledIds = new ArrayList<>(repeatableReportIds);
+    reportersByPhoneId
+        .values()
+        .forEach(reporter -> reporter.recentReports.forEach(sent -> unsettledIds.add(sent.id())));
     AudienceSample sample =
         new AudienceSample(
             viewing, late, unsettledIds, titles, stalledCameras, towerBytes - sampledTowerBytes);

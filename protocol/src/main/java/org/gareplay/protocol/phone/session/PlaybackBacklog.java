@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a phone's playback reports until an edge confirms that it has counted them. */
 final class PlaybackBacklog {
-  /** This outlasts any queue on the tower, so that few reports are repeated needlessly. */
-  private static final long CONFIRMATION_TIMEOUT_US = 15_000_000;
-
   /** Twelve hours of reports that are 7.5 s apart. */
   private static final int MAX_REPORT_COUNT = 5760;
 
@@ -38,6 +35,13 @@ final class PlaybackBacklog {
     }
   }
 
+  /** Marks {@code report} if an edge must keep the ids of the reports that it has counted. */
+  PlaybackReport markUnconfirmed(PlaybackReport report) {
+    return pendingReports.stream().anyMatch(pending -> pending.entry.sentBefore())
+        ? report.withEarlierUnconfirmed()
+        : report;
+  }
+
   /** Removes the reports that {@code reply} confirms. */
   void confirmReports(DownlinkMessage.TimeReply reply) {
     pendingReports.removeIf(pending -> pending.sentAtUs == reply.requestSentAtUs());
@@ -47,7 +51,7 @@ final class PlaybackBacklog {
   @Nullable LatePlayback takeOverdueReports(long nowUs) {
     List<LatePlayback.Entry> entries = new ArrayList<>();
     for (PendingReport pending : pendingReports) {
-      if (nowUs - pending.sentAtUs < CONFIRMATION_TIMEOUT_US
+      if (nowUs - pending.sentAtUs < PlaybackReport.CONFIRMATION_TIMEOUT_US
           || entries.size() == LatePlayback.MAX_ENTRY_COUNT) {
         break;
       }

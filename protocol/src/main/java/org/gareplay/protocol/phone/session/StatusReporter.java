@@ -126,7 +126,7 @@ public final class StatusReporter {
       reportedClaim = head.isActive();
       reportedPlacement = survey.getPlacement();
       reportedStreamId = playout.getStreamId();
-      PlaybackReport playback = playout.takePlaybackReport();
+      PlaybackReport playback = backlog.markUnconfirmed(playout.takePlaybackReport());
       backlog.addReport(
           timer.getNowUs(), records.getDirectory().matchId(), !edge.isSearching(), playback);
       edge.sendRequest(
