@@ -36,6 +36,10 @@ A feed has only arrival times. Its host dropped each chunk that an estimate plac
 The host now gives such a chunk the log index 0 as its receipt, so the leader's rule for estimates withholds it, also after a restart, and the spool's format stays.
 The recording's start would bound the capture from below and spare the operator a decision for video well inside a stop, but nothing makes a client start its recording after the request.
 
+The withheld files first stayed in the host's spool, although the fan's pieces had been confirmed as replicated, and `Finish` deleted those. One lost disk, or a restore, lost the video.
+The host now commits each file as a blob of the log, under its segment's token, before the checkpoint passes it or the recording is finished. `spool publish` downloads them into a temporary spool.
+Keeping the recording instead would need no new entry, but a second transcoding, and up to 1 GiB for one withheld segment.
+
 ## Suspended hosts
 
 The monotonic clock stops while a host is suspended, so a run dated every earlier capture too late by the suspend, and called that exact. It published a stop's video, or deleted

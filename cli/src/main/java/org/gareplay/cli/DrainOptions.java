@@ -1,7 +1,6 @@
 package org.gareplay.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ final class DrainOptions {
    * @param retryCommand the command that sends what is left after a timeout
    * @throws IOException unless all its video was saved
    */
-  void drainSpool(PublisherClient publisher, Path spool, String retryCommand) throws IOException {
+  void drainSpool(PublisherClient publisher, String spool, String retryCommand) throws IOException {
     if (!publisher.awaitDrained(getTimeout())) {
       throw new IOException(
           "the origin did not acknowledge all segments within %d s; they stay in %s for '%s'"

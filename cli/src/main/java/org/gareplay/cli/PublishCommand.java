@@ -91,7 +91,7 @@ final class PublishCommand implements Callable<Integer> {
           throw e;
         }
       }
-      drain.drainSpool(publisher, spoolDirectory, "publish --drain");
+      drain.drainSpool(publisher, spoolDirectory.toString(), "publish --drain");
     } finally {
       finished.countDown();
     }

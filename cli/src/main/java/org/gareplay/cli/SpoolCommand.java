@@ -3,9 +3,13 @@ package org.gareplay.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.gareplay.server.api.OriginApiClient;
+import org.gareplay.server.api.WithheldFeedClient;
+import org.gareplay.server.origin.entry.WithheldSegments;
 import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.publisher.SpoolPaths;
 import org.gareplay.server.publisher.WithheldFiles;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.VenueFile;
 import picocli.CommandLine.Command;
@@ -34,14 +38,39 @@ final class SpoolCommand {
       @Mixin DeploymentOptions deployment, @Mixin SpoolOptions spool, @Mixin DrainOptions drain)
       throws IOException {
     drain.checkOptions();
+    if (!spool.isInOrigin()) {
+      Path directory = findExistingDirectory(deployment, spool);
+      releaseSpool(deployment, spool, directory, drain, directory.toString());
+      return;
+    }
+    WithheldFeedClient segments = listFeedSegments(deployment, spool);
+    Path directory = Files.createTempDirectory("gareplay-spool");
+    try {
+      segments.downloadSegments(directory);
+      try {
+        releaseSpool(deployment, spool, directory, drain, "the origin");
+      } finally {
+        segments.deletePublishedSegments(directory);
+      }
+    } finally {
+      Directories.deleteRecursively(directory);
+    }
+  }
+
+  private void releaseSpool(
+      DeploymentOptions deployment,
+      SpoolOptions spool,
+      Path directory,
+      DrainOptions drain,
+      String location)
+      throws IOException {
     VenueFile venue = deployment.readVenue();
-    Path directory = findExistingDirectory(deployment, spool);
     try (SegmentPrinter printer =
             new SegmentPrinter(spool.getStream(), spec.commandLine().getOut());
         PublisherClient publisher =
             PublisherClient.startRelease(
                 venue, deployment.getKeys(), spool.getStream(), directory, printer::printSegment)) {
-      drain.drainSpool(publisher, directory, "spool publish");
+      drain.drainSpool(publisher, location, "spool publish");
       warnUnlessReported(publisher.awaitReported());
     }
   }
@@ -51,17 +80,15 @@ final class SpoolCommand {
       description = "Delete the withheld segments for good. The publisher may keep running.")
   void discardSegments(@Mixin DeploymentOptions deployment, @Mixin SpoolOptions spool)
       throws IOException {
+    if (spool.isInOrigin()) {
+      printDiscardCount(
+          WithheldSegments.REPLICATED, listFeedSegments(deployment, spool).deleteSegments());
+      return;
+    }
     VenueFile venue = deployment.readVenue();
     String stream = spool.getStream();
     Path directory = findExistingDirectory(deployment, spool);
-    int segmentCount = WithheldFiles.deleteFiles(directory);
-    spec.commandLine()
-        .getOut()
-        .println(
-            Json.MAPPER
-                .createObjectNode()
-                .put("spool", directory.toString())
-                .put("discarded_segments", segmentCount));
+    printDiscardCount(directory.toString(), WithheldFiles.deleteFiles(directory));
     warnUnlessReported(
         PublisherClient.reportNoneWithheld(
             venue, deployment.getKeys(), stream, SpoolPaths.describeLocation(directory)));
@@ -80,6 +107,22 @@ final class SpoolCommand {
         deployment.readVenue(), deployment.getKeys(), SpoolOptions.DEFAULT_STREAM, location)) {
       throw new IOException("the origin did not answer");
     }
+  }
+
+  private void printDiscardCount(String location, int segmentCount) {
+    spec.commandLine()
+        .getOut()
+        .println(
+            Json.MAPPER
+                .createObjectNode()
+                .put("spool", location)
+                .put("discarded_segments", segmentCount));
+  }
+
+  private static WithheldFeedClient listFeedSegments(
+      DeploymentOptions deployment, SpoolOptions spool) throws IOException {
+    return new WithheldFeedClient(
+        new OriginApiClient(deployment.readVenue(), deployment.getKeys()), spool.getStream());
   }
 
   private static Path findExistingDirectory(DeploymentOptions deployment, SpoolOptions spool)

@@ -2,6 +2,7 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.publisher.SpoolPaths;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ final class SpoolOptions {
 
   String getStream() {
     return Names.checkStreamName(stream);
+  }
+
+  /** Returns whether the options select a fan's camera, whose withheld segments are replicated. */
+  boolean isInOrigin() {
+    return directory == null && Directory.FAN_CAMERA_NAME.matcher(stream).matches();
   }
 
   Path findDirectory(DeploymentOptions deployment) throws IOException {

@@ -2,9 +2,15 @@ package org.gareplay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gareplay.cli.TestDeployment.Result;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.originserver.OriginServer;
+import org.gareplay.server.publisher.WithheldFiles;
+import org.gareplay.server.runtime.OriginReplica;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +52,43 @@ class SpoolCommandTest {
       assertThat(deployment.runCommand("status").output()).doesNotContain("withheld");
       assertThat(deployment.runCommand("publish", "--drain").exitCode()).isZero();
       assertThat(server.getReplica().getStatus().segmentCount()).isEqualTo(expectedCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"publish, 1", "discard, 0"})
+  void shouldResolveTheWithheldSegmentsOfAFansCamera(String verb, int expectedCount)
+      throws Exception {
+    TestDeployment deployment = new TestDeployment(directory);
+    String name = "fan-00123456789";
+    Path spool = directory.resolve("source");
+    deployment.runCommand(
+        "publish",
+        "--built-in",
+        "--segments=1",
+        "--drain-timeout-s=1",
+        "--stream=" + name,
+        "--spool=" + spool);
+    byte[] file = Files.readAllBytes(spool.resolve("0000000000000000.spool"));
+    try (OriginServer server = deployment.startOrigin(directory.resolve("data"))) {
+      OriginReplica replica = server.getReplica();
+      Clip feed =
+          new Clip(name, "Fan", Clip.Kind.FAN_FEED, Clip.State.PENDING, 1, 0, Clip.Content.NONE);
+      replica.executeCommand(new Command.AddClip(feed.withFeed(new Clip.Feed(0, ""))));
+      replica.executeCommand(new Command.ModerateClip(name, /* approved= */ true));
+      replica.executeCommand(
+          new Command.ChangeRecording(
+              new RecordingChange.Withhold(name, WithheldFiles.parseToken(file), file.length),
+              Command.ChangeRecording.ANY_HOST,
+              file));
+      assertThat(deployment.runCommand("status").output())
+          .contains("spool publish --stream " + name);
+
+      Result resolved = deployment.runCommand("spool", verb, "--stream=" + name);
+
+      assertThat(resolved.exitCode()).as(resolved.error()).isZero();
+      assertThat(deployment.runCommand("status").output()).doesNotContain("withheld");
+      assertThat(replica.getStatus().segmentCount()).isEqualTo(expectedCount);
     }
   }
 }

@@ -39,6 +39,10 @@ final class IngestProblems {
   }
 
   private static String describeWithheld(WithheldSegments segments) {
+    if (segments.spool().equals(WithheldSegments.REPLICATED)) {
+      return "stream %1$s: %2$d segment(s) are withheld; run 'spool publish --stream %1$s' or 'spool discard --stream %1$s'"
+          .formatted(segments.stream(), segments.segmentCount());
+    }
     return "stream %s: %d segment(s) are withheld in %s; run 'spool publish' or 'spool discard' there"
         .formatted(segments.stream(), segments.segmentCount(), segments.spool());
   }

@@ -183,6 +183,7 @@ final class FeedSaver {
         (live ? source.getLiveAgeMs() : estimateAgeMs(source)) + first.getDurationMs());
     try (FeedSpool spool = FeedSpool.create(replica, name)) {
       currentSpool = spool;
+      source.setCheckpointBarrier(spool::commitWithheldSegments);
       CaptureChunk chunk = first;
       while (chunk != null) {
         long ageMs = live ? 0 : estimateAgeMs(source);

@@ -1,6 +1,7 @@
 package org.gareplay.server.fancamera;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,15 +9,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherClient;
+import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
@@ -63,7 +68,7 @@ final class FeedSpool implements AutoCloseable {
     return new FeedSpool(replica, Files.createTempDirectory(parent, name + "."), publisher -> {});
   }
 
-  /** Opens a directory of {@link #listDirectories}, to send and report what it holds. */
+  /** Opens a directory of {@link #listDirectories}, to send what it holds. */
   static FeedSpool reopen(OriginReplica replica, Path directory) throws IOException {
     return new FeedSpool(replica, directory, Publisher::setDrainOnly);
   }
@@ -110,6 +115,42 @@ final class FeedSpool implements AutoCloseable {
    * @return whether the spool is empty
    */
   boolean awaitSaved(BooleanSupplier stopping) {
+    boolean drained = awaitDrained(stopping);
+    while (!commitWithheldSegments()) {
+      if (stopping.getAsBoolean()) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return drained;
+  }
+
+  /** Moves the withheld segments into the log. Returns false if any remains only in the spool. */
+  boolean commitWithheldSegments() {
+    try {
+      for (Path path : WithheldFiles.listFiles(directory)) {
+        byte[] file = Files.readAllBytes(path);
+        long token = WithheldFiles.parseToken(file);
+        if (token != 0) {
+          replica.executeCommand(
+              new Command.ChangeRecording(
+                  new RecordingChange.Withhold(name, token, file.length),
+                  Command.ChangeRecording.ANY_HOST,
+                  file));
+        }
+        Files.delete(path);
+      }
+      return true;
+    } catch (CommandException unavailable) {
+      logger.debug(
+          "cannot commit a withheld segment of {} now: {}", name, unavailable.getMessage());
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean awaitDrained(BooleanSupplier stopping) {
     int stalledPollCount = 0;
     long previousSavedMs = savedMs.get();
     while (!publisher.awaitDrained(POLL_INTERVAL)) {
@@ -150,12 +191,8 @@ final class FeedSpool implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (obsolete && publisher.getWithheldCount() > 0) {
-      publisher.awaitReported();
-    }
     publisher.close();
-    // Only an operator deletes withheld segments.
-    if (obsolete && publisher.getWithheldCount() == 0) {
+    if (obsolete && commitWithheldSegments()) {
       Directories.deleteRecursively(directory);
     }
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.ingest.UploadCamera;
@@ -46,6 +47,7 @@ final class RecordingTranscoder {
 
   private volatile Checkpoint checkpoint;
   private volatile @Nullable Long firstInputNs;
+  private BooleanSupplier checkpointBarrier = () -> true;
   private long positionMs;
   private long segmentStartMs;
   private boolean segmentOpen;
@@ -98,6 +100,11 @@ final class RecordingTranscoder {
 
   Checkpoint getCheckpoint() {
     return checkpoint;
+  }
+
+  /** The checkpoint passes an unsaved segment only after {@code barrier} has returned true. */
+  void setCheckpointBarrier(BooleanSupplier barrier) {
+    checkpointBarrier = barrier;
   }
 
   /** Returns why the output ended before the input, or null. */
@@ -175,12 +182,18 @@ final class RecordingTranscoder {
     return new SegmentStart(atMs, camera.getSourceTimestampUs(1000 * (atMs - startMs)));
   }
 
-  /** Segments are saved in order, so one that precedes a saved one is saved or lost for good. */
+  /**
+   * Segments are saved in order, so one that precedes a saved one is saved, withheld or lost for
+   * good.
+   */
   private void advanceCheckpoint() {
     long[] savedMs;
     try {
       savedMs = readSavedDurationsMs();
     } catch (CommandException catchingUp) {
+      return;
+    }
+    if (!checkpointBarrier.getAsBoolean()) {
       return;
     }
     long lostMs = checkpoint.lostMs();

@@ -20,6 +20,7 @@ import org.gareplay.server.api.SegmentReader;
 import org.gareplay.server.api.StreamRoutes;
 import org.gareplay.server.api.TicketRoutes;
 import org.gareplay.server.fancamera.FeedRoutes;
+import org.gareplay.server.fancamera.WithheldRoutes;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
@@ -55,6 +56,7 @@ public final class OriginServer implements AutoCloseable {
             config -> config.http.prefer405over404 = true);
     router = new ApiRouter(http, replica);
     feeds.addRoutes(router);
+    new WithheldRoutes(replica).addRoutes(router);
     new StreamRoutes(replica, downloads).addRoutes(router);
     new ClipRoutes(replica).addRoutes(router);
     new MomentRoutes(replica).addRoutes(router);

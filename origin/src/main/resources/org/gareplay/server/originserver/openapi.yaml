@@ -424,6 +424,37 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/withheld:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      x-role: admin
+      operationId: listWithheldSegments
+      summary: List a feed's segments that wait for an operator's decision, oldest first.
+      responses:
+        "200": {$ref: "#/components/responses/WithheldTokens"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/withheld/{token}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: token, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      x-role: admin
+      operationId: getWithheldSegment
+      summary: Download a withheld segment as a spool file.
+      responses:
+        "200":
+          description: The file.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      x-role: admin
+      operationId: deleteWithheldSegment
+      summary: Delete a withheld segment for good, if it exists.
+      responses:
+        "200": {$ref: "#/components/responses/WithheldTokens"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds/{name}/resume:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -638,6 +669,14 @@ components:
             required: [title]
             properties: {title: {$ref: "#/components/schemas/Title"}}
   responses:
+    WithheldTokens:
+      description: The feed's withheld segments.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              tokens: {type: array, items: {type: string}, description: Decimal 64-bit integers.}
     Error:
       description: >-
         400 invalid request, 401 missing or invalid token, 403 needs an operator or a higher role, 404 not found,
@@ -829,7 +868,7 @@ components:
                 type: object
                 properties:
                   stream: {type: string}
-                  spool: {type: string, description: 'HOST:PATH'}
+                  spool: {type: string, description: "HOST:PATH, or empty for a fan's camera, whose segments all replicas store."}
                   segment_count: {type: integer}
         replica:
           type: object

@@ -68,4 +68,37 @@ class FeedBackupTest {
           .hasMessageContaining(piece.getFileName().toString());
     }
   }
+
+  @Test
+  void shouldRestoreWithheldVideoWithoutItsHost() throws Exception {
+    byte[] video = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 2).toMp4();
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      String fan = origins.issueTicket(1);
+      String name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
+      origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+      origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+      LoopbackOrigins.parseSuccess(
+          origins.sendRequest(0, fan, "POST feeds/" + name + "/data?offset=0", video));
+      assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
+      origins.requestAsOperator(0, "POST streams/" + name + "/resume");
+      origins.close();
+      List<Path> sources = IntStream.range(0, 3).mapToObj(origins::getDataDirectory).toList();
+      Backups backups = new Backups(origins.keys.readSigningKey());
+      Path backup = directory.resolve("backup");
+      Backups.Summary summary = backups.createBackup(sources.subList(1, 3), backup);
+      DirectoryRotation.rotateDirectories(sources, ".old", Revocations.ALL, (source, target) -> {});
+      backups.restoreBackup(backup, sources.get(summary.replicaId()));
+      origins.startServers();
+      for (int id = 0; id < 3; id++) {
+        origins.waitUntilHealthy(id);
+      }
+
+      origins.publishWithheldSegments(name, directory.resolve("release"));
+
+      assertThat(origins.requestAsOperator(0, "GET streams/" + name + "/segments").path("segments"))
+          .hasSize(2);
+      assertThat(origins.requestAsOperator(0, "GET feeds/" + name + "/withheld").path("tokens"))
+          .isEmpty();
+    }
+  }
 }

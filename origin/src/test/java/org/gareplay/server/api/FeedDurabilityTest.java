@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -35,9 +34,6 @@ import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.origin.entry.WithheldSegments;
-import org.gareplay.server.publisher.PublisherClient;
-import org.gareplay.server.publisher.SpoolPaths;
-import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
@@ -198,12 +194,8 @@ class FeedDurabilityTest {
         .isLessThanOrEqualTo(4000);
 
     int savedCount = (int) countSavedSegments();
-    Path spool = awaitWithheldSpool(SEGMENT_COUNT - savedCount);
-    try (PublisherClient release =
-        PublisherClient.startRelease(origins.venue, origins.keys, name, spool, manifest -> {})) {
-      assertThat(release.awaitDrained(Duration.ofSeconds(60))).isTrue();
-      assertThat(release.awaitReported()).isTrue();
-    }
+    assertWithheldInTheLog(SEGMENT_COUNT - savedCount);
+    origins.publishWithheldSegments(name, directory.resolve("release"));
     waitUntil(() -> countSavedSegments() == SEGMENT_COUNT);
     waitUntil(() -> listWithheldSegments().isEmpty());
   }
@@ -215,22 +207,18 @@ class FeedDurabilityTest {
     assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
 
     assertThat(countSavedSegments()).isZero();
-    awaitWithheldSpool(SEGMENT_COUNT);
+    assertWithheldInTheLog(SEGMENT_COUNT);
   }
 
   private List<WithheldSegments> listWithheldSegments() {
     return origins.servers[0].getReplica().getStatus().ingest().withheld();
   }
 
-  private Path awaitWithheldSpool(int expectedCount) throws Exception {
-    Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
-    assertThat(Directories.listEntries(spools)).hasSize(1);
-    Path spool = Directories.listEntries(spools).get(0);
-    assertThat(WithheldFiles.listFiles(spool)).hasSize(expectedCount);
-    List<WithheldSegments> expected =
-        List.of(new WithheldSegments(name, SpoolPaths.describeLocation(spool), expectedCount));
-    waitUntil(() -> listWithheldSegments().equals(expected));
-    return spool;
+  private void assertWithheldInTheLog(int expectedCount) throws Exception {
+    assertThat(listWithheldSegments())
+        .containsExactly(new WithheldSegments(name, WithheldSegments.REPLICATED, expectedCount));
+    assertThat(Directories.listEntries(origins.getDataDirectory(0).resolve("gareplay-feeds")))
+        .isEmpty();
   }
 
   private void waitUntilPreviewAge(long ageMs) throws Exception {
@@ -420,7 +408,7 @@ class FeedDurabilityTest {
     String token = origins.keys.readToken(Role.REPLICA);
     Set<String> acceptedRoutes = new HashSet<>();
     for (String route : origins.servers[0].listRoutes()) {
-      String request = route.replace("{number}", "0");
+      String request = route.replace("{number}", "0").replace("{token}", "0");
       assertThat(origins.sendRequest(0, token, request.replace("{name}", "goal")).statusCode())
           .as(route)
           .isEqualTo(401);

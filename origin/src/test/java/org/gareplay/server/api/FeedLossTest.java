@@ -15,8 +15,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.StreamFormats;
+import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.storage.Frames;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,18 +154,22 @@ class FeedLossTest {
     endFeed(0);
     origins.servers[0].close();
     Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
-    Path withheld =
-        Files.createDirectories(spools.resolve(name + ".1"))
-            .resolve("0000000000000001.spool.withheld");
-    Files.createFile(withheld);
-    Path empty = Files.createDirectories(spools.resolve(name + ".2"));
+    WireWriter chunk = new WireWriter().writeInt8(4).writeString(name).writeInt64(77).writeInt64(0);
+    StreamFormats.writeFormat(chunk, StreamFormat.BASIC);
+    chunk.writeInt64(-1).writeInt64(-1).writeInt64(0).writeInt32(0).writeBoolean(false);
+    LayerChunk layers = new LayerChunk(new byte[10], new byte[10], 2000, true);
+    byte[] file =
+        Frames.encodeFrame(OriginMessage.writeChunk(chunk, new CaptureChunk(layers)).toByteArray());
+    Files.write(
+        WithheldFiles.getPath(Files.createDirectories(spools.resolve(name + ".1")), 1), file);
+    Files.createDirectories(spools.resolve(name + ".2"));
 
     origins.startServer(0);
-    waitUntil(() -> Files.notExists(empty));
-    long endMs = origins.servers[0].getReplica().getMatchTimeMs() + 1000;
-    waitUntil(() -> origins.servers[0].getReplica().getMatchTimeMs() >= endMs);
+    waitUntil(() -> Directories.listEntries(spools).isEmpty());
 
-    assertThat(withheld).exists();
+    assertThat(
+            origins.sendRequest(1, origins.adminToken, "GET feeds/" + name + "/withheld/77").body())
+        .isEqualTo(file);
   }
 
   private void assertEndNamesLoss(int id, String expectedText) throws Exception {

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -173,6 +174,18 @@ final class LoopbackOrigins implements AutoCloseable {
 
   JsonNode requestAsOperator(int id, String route) throws IOException, InterruptedException {
     return requestJson(id, adminToken, route, "");
+  }
+
+  /** Does what {@code spool publish} does for a fan's camera. */
+  void publishWithheldSegments(String feedName, Path spool) throws IOException {
+    WithheldFeedClient segments =
+        new WithheldFeedClient(new OriginApiClient(venue, keys), feedName);
+    segments.downloadSegments(Files.createDirectories(spool));
+    try (PublisherClient release =
+        PublisherClient.startRelease(venue, keys, feedName, spool, manifest -> {})) {
+      assertThat(release.awaitDrained(Duration.ofSeconds(60))).isTrue();
+    }
+    segments.deletePublishedSegments(spool);
   }
 
   static JsonNode parseSuccess(HttpResponse<byte[]> response) throws IOException {

@@ -74,7 +74,8 @@ class OperatorApiTest {
     String token = addOperator("only-" + role, role);
     Set<String> routes = new TreeSet<>();
     for (String route : origins.servers[0].listRoutes()) {
-      String request = route.replace("{name}", "absent").replace("{number}", "0");
+      String request =
+          route.replace("{name}", "absent").replace("{number}", "0").replace("{token}", "0");
       int status = send(1, token, request, "").statusCode();
       assertThat(status).as(route).isNotEqualTo(401);
       if (status != 403) {

@@ -139,6 +139,10 @@ final class Spool {
     return FILE_NAME.matcher(name).matches() || WithheldFiles.isWithheld(name);
   }
 
+  static String getFileName(long fileNumber) {
+    return HexFormat.of().toHexDigits(fileNumber) + ".spool";
+  }
+
   private byte[] readFile(String name) {
     return disk.readBytes(name, 0, Math.toIntExact(disk.getSize(name)));
   }
@@ -280,7 +284,7 @@ final class Spool {
     Header header = file == null ? new Header(unusedToken, previousToken, format) : file.header;
     Entry entry = new Entry(header, time, endOfFeed, chunk);
     if (file == null) {
-      file = addFile(HexFormat.of().toHexDigits(nextFileNumber++) + ".spool", header, entry);
+      file = addFile(getFileName(nextFileNumber++), header, entry);
     }
     writeEntry(file, entry);
   }

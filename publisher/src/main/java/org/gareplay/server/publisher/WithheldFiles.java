@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.storage.Frames;
 
 /**
  * The files of a spool's withheld segments. A publisher only counts them unless it releases them,
@@ -26,6 +28,23 @@ public final class WithheldFiles {
     return Directories.listEntries(spoolDirectory).stream()
         .filter(file -> isWithheld(file.getFileName().toString()))
         .toList();
+  }
+
+  /** Returns the path of the withheld segment at {@code index} in the order of sending. */
+  public static Path getPath(Path spoolDirectory, long index) {
+    return spoolDirectory.resolve(Spool.getFileName(index) + SUFFIX);
+  }
+
+  /** Returns the token of the segment in {@code file}, or 0 if it has no intact chunk. */
+  public static long parseToken(byte[] file) {
+    WireReader frame = Frames.openFrame(file, 0, Integer.MAX_VALUE);
+    if (frame == null) {
+      return 0;
+    }
+    // Each format version begins with these fields.
+    frame.readUint8();
+    frame.readString();
+    return frame.readInt64();
   }
 
   /** Returns the number of deleted segments. */

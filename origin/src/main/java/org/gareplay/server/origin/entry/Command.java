@@ -312,8 +312,7 @@ public sealed interface Command {
     public static final int ANY_HOST = -1;
 
     public ChangeRecording {
-      int byteCount = change instanceof RecordingChange.AddPiece piece ? piece.byteCount() : 0;
-      WireReader.checkRange("piece size", bytes.length, byteCount, byteCount);
+      WireReader.checkRange("piece size", bytes.length, change.byteCount(), change.byteCount());
     }
 
     public ChangeRecording(RecordingChange change, int hostId) {

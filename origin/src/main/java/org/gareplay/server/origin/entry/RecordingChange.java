@@ -11,8 +11,15 @@ public sealed interface RecordingChange
         RecordingChange.MarkPossibleLoss,
         RecordingChange.AwaitImport,
         RecordingChange.MarkImported,
+        RecordingChange.Withhold,
+        RecordingChange.DeleteWithheld,
         UploadChange {
   String clipName();
+
+  /** Returns the size of the entry's blob, or 0 if it has none. */
+  default int byteCount() {
+    return 0;
+  }
 
   /** Writes the type code and the fields. */
   void writeTo(WireWriter writer);
@@ -32,6 +39,8 @@ public sealed interface RecordingChange
       case 3 -> new MarkPossibleLoss(clipName);
       case 4 -> new AwaitImport(clipName);
       case 5 -> new MarkImported(clipName, in.readUint8());
+      case 11 -> new Withhold(clipName, in.readInt64(), in.readInt32());
+      case 12 -> new DeleteWithheld(clipName, in.readInt64());
       default -> UploadChange.readFields(typeCode, clipName, in);
     };
   }
@@ -97,6 +106,22 @@ public sealed interface RecordingChange
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(3).writeString(clipName);
+    }
+  }
+
+  /** Keeps a feed's segment for an operator's decision. The entry's blob is its spool file. */
+  record Withhold(String clipName, long token, int byteCount) implements RecordingChange {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(11).writeString(clipName).writeInt64(token).writeInt32(byteCount);
+    }
+  }
+
+  /** Deletes the blob of a {@link Withhold}. */
+  record DeleteWithheld(String clipName, long token) implements RecordingChange {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(12).writeString(clipName).writeInt64(token);
     }
   }
 

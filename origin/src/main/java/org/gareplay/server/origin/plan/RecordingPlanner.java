@@ -36,6 +36,16 @@ public final class RecordingPlanner {
       return uploads.planChange(step);
     }
     String name = change.clipName();
+    if (change instanceof RecordingChange.Withhold withhold) {
+      // A second transcoder of the recording produces the same tokens.
+      return state.getWithheldSegments().containsSegment(name, withhold.token())
+              || state.findSavedDurationMs(name, withhold.token()) > 0
+          ? null
+          : change;
+    }
+    if (change instanceof RecordingChange.DeleteWithheld deletion) {
+      return state.getWithheldSegments().containsSegment(name, deletion.token()) ? change : null;
+    }
     boolean fromHost = command.hostId() != Command.ChangeRecording.ANY_HOST;
     if (fromHost && state.getCatalogue().getClip(name).feed().hostId() != command.hostId()) {
       throw new CommandException(Status.CONFLICT, "feed \"" + name + "\" has another host");

@@ -300,7 +300,7 @@ public final class CommandService {
       return new CommandResult(Status.OK, "");
     }
     Change change = new Change(requestId, null, null).withRecording(planned);
-    int byteCount = planned instanceof RecordingChange.AddPiece piece ? piece.byteCount() : 0;
+    int byteCount = planned.byteCount();
     checkSpace(/* withBlob= */ byteCount > 0);
     if (byteCount == 0) {
       proposeChange(change);

@@ -1,6 +1,7 @@
 package org.gareplay.server.origin.service;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -89,7 +90,10 @@ public final class IngestService {
     long nowMs = time.getNowMs();
     return new IngestStatus(
         skipReports.mergeDroppedVideo(state.getDrops().listDroppedVideo(nowMs), nowMs),
-        withheldReports.listRecords());
+        Stream.concat(
+                withheldReports.listRecords().stream(),
+                state.getWithheldSegments().listCounts().stream())
+            .toList());
   }
 
   public void onEntryApplied(MatchEntry entry) {
@@ -101,7 +105,9 @@ public final class IngestService {
   public void onProbe(Client client, OriginMessage.Probe probe) {
     Names.checkStreamName(probe.stream());
     PublisherReport report = probe.report();
-    if (withheldReports.recordReport(probe.stream(), report) && report.confirmationRequested()) {
+    // The host of a fan's camera moves the withheld segments themselves into the log.
+    if ((state.isFanFeed(probe.stream()) || withheldReports.recordReport(probe.stream(), report))
+        && report.confirmationRequested()) {
       clients.sendMessage(client, new OriginMessage.ReportConfirmation(report.withheldCount()));
     }
     arbiter.removeSilentPublishers();

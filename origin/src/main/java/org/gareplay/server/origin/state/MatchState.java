@@ -58,6 +58,7 @@ public final class MatchState {
   private final AuditLog auditLog = new AuditLog();
   private final AccessState access = new AccessState();
   private final Recordings recordings;
+  private final WithheldFeedSegments withheldSegments;
   private final FanUploads uploads;
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
@@ -81,6 +82,7 @@ public final class MatchState {
     this.log = log;
     this.signer = signer;
     recordings = new Recordings(log);
+    withheldSegments = new WithheldFeedSegments(log);
     uploads = new FanUploads(recordings, this::deleteSegments);
   }
 
@@ -144,7 +146,11 @@ public final class MatchState {
 
   private void applyRecordingChange(int logIndex, RecordingChange change) {
     Clip clip = catalogue.findClip(change.clipName());
-    if (!(change instanceof UploadChange)) {
+    if (change instanceof RecordingChange.Withhold withhold) {
+      withheldSegments.addSegment(logIndex, withhold);
+    } else if (change instanceof RecordingChange.DeleteWithheld deletion) {
+      withheldSegments.deleteSegment(deletion);
+    } else if (!(change instanceof UploadChange)) {
       recordings.applyChange(logIndex, change);
     } else if (change instanceof UploadChange.Delete && clip != null) {
       deleteSegments(clip.content().streamId());
@@ -334,6 +340,10 @@ public final class MatchState {
 
   public Catalogue getCatalogue() {
     return catalogue;
+  }
+
+  public WithheldFeedSegments getWithheldSegments() {
+    return withheldSegments;
   }
 
   public Recordings getRecordings() {

@@ -1,0 +1,83 @@
+package org.gareplay.server.origin.state;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.origin.entry.WithheldSegments;
+import org.gareplay.server.replication.ReplicatedLog;
+
+/**
+ * The segments of fans' cameras that wait for an operator's decision. Each is a blob of the log,
+ * and outlasts its feed.
+ */
+public final class WithheldFeedSegments {
+  private final ReplicatedLog log;
+  private final Map<String, SortedMap<Long, Integer>> logIndexesByFeed = new TreeMap<>();
+
+  WithheldFeedSegments(ReplicatedLog log) {
+    this.log = log;
+  }
+
+  void addSegment(int logIndex, RecordingChange.Withhold change) {
+    logIndexesByFeed
+        .computeIfAbsent(change.clipName(), name -> new TreeMap<>())
+        .put(change.token(), logIndex);
+  }
+
+  void deleteSegment(RecordingChange.DeleteWithheld change) {
+    SortedMap<Long, Integer> logIndexes = getLogIndexes(change.clipName());
+    log.deleteBlob(getLogIndex(change.clipName(), change.token()));
+    logIndexes.remove(change.token());
+    if (logIndexes.isEmpty()) {
+      logIndexesByFeed.remove(change.clipName());
+    }
+  }
+
+  public boolean containsSegment(String feedName, long token) {
+    return getLogIndexes(feedName).containsKey(token);
+  }
+
+  /** Returns the tokens in the order of capture. */
+  public List<Long> listTokens(String feedName) {
+    return List.copyOf(getLogIndexes(feedName).keySet());
+  }
+
+  public List<WithheldSegments> listCounts() {
+    return logIndexesByFeed.entrySet().stream()
+        .map(
+            feed ->
+                new WithheldSegments(
+                    feed.getKey(), WithheldSegments.REPLICATED, feed.getValue().size()))
+        .toList();
+  }
+
+  /** Returns the segment's spool file. */
+  public byte[] readFile(String feedName, long token) {
+    WireReader blob = log.readBlob(getLogIndex(feedName, token));
+    if (blob == null) {
+      throw new CommandException(
+          CommandResult.Status.UNAVAILABLE,
+          "this replica lacks the file of withheld segment " + token);
+    }
+    return blob.readBytes(blob.getRemaining());
+  }
+
+  private int getLogIndex(String feedName, long token) {
+    Integer logIndex = getLogIndexes(feedName).get(token);
+    if (logIndex == null) {
+      throw new CommandException(
+          CommandResult.Status.NOT_FOUND,
+          "stream \"%s\" has no withheld segment %d".formatted(feedName, token));
+    }
+    return logIndex;
+  }
+
+  private SortedMap<Long, Integer> getLogIndexes(String feedName) {
+    return logIndexesByFeed.getOrDefault(feedName, new TreeMap<>());
+  }
+}
