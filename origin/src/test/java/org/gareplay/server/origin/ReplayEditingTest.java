@@ -79,7 +79,8 @@ class ReplayEditingTest {
   @Test
   void shouldCoverTheVideoThatAFanSaw() {
     ClipEntry entry = announceClip(new Command.CutForFan("live", 72));
-    assertThat(entry.runs()).containsExactly(new ClipEntry.Run(25, 50));
+    // The 10 s are the segments 23 to 72, and a key frame starts each second.
+    assertThat(entry.runs()).containsExactly(new ClipEntry.Run(20, 55));
 
     cluster.advanceMs(60_000);
     assertThat(cluster.executeCommand(0, new Command.CutForFan("live", 72)).message())

@@ -73,8 +73,11 @@ final class CutPlanner {
     }
     long outMs =
         command.last() < 0 ? cutter.getRecentEndMs() : cutter.getRecentEndMs(command.last());
-    Clip.Content content = cutter.selectBefore(outMs, Command.CutForFan.DURATION_MS);
-    long inMs = Math.max(cutter.getInMs(content), outMs - Command.CutForFan.DURATION_MS);
+    long startMs =
+        (command.last() < 0 ? outMs : cutter.getEndMs(command.last()))
+            - Command.CutForFan.DURATION_MS;
+    Clip.Content content = cutter.selectBefore(outMs, outMs - startMs);
+    long inMs = Math.max(cutter.getInMs(content), startMs);
     List<Clip> overlapping =
         state.getCatalogue().listAngles(angle -> angle.content().overlaps(content));
     Clip merged = null;

@@ -94,13 +94,22 @@ public final class ClipCutter {
     return index.getStartMs(latest.last() || count < step ? count : count - count % step);
   }
 
+  /** Returns the position at which segment {@code number}, or the latest before it, ends. */
+  public long getEndMs(int number) {
+    return index.getStartMs(countUpTo(number));
+  }
+
+  private int countUpTo(int number) {
+    return index.countBelow(Math.min(number, latest.slot().number()) + 1);
+  }
+
   /**
    * Returns the end of the recent segment {@code number}, rounded up like {@link #getRecentEndMs}
    * but not into another format.
    */
   public long getRecentEndMs(int number) {
     int count = index.getCount();
-    int endIndex = index.countBelow(Math.min(number, latest.slot().number()) + 1);
+    int endIndex = countUpTo(number);
     if (endIndex == 0 || index.getStartMs(count) - index.getStartMs(endIndex) > MAX_RECENT_AGE_MS) {
       throw new CommandException(
           Status.INVALID,
