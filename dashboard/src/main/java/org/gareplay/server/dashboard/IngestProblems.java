@@ -33,7 +33,7 @@ final class IngestProblems {
   private static String describeDrop(DropDetector.DroppedVideo video) {
     return String.format(
         Locale.ROOT,
-        "stream %s: %.1f s of live video were dropped recently; check the publisher's log, load and input",
+        "stream %s: %.1f s of live video or sound were dropped recently; check the publisher's log, load and input",
         video.stream(),
         video.recentMs() / 1000.0);
   }

@@ -28,6 +28,6 @@ class IngestProblemsTest {
     assertThat(ProblemRules.listWarnings(status, List.of(), List.of()))
         .singleElement()
         .asString()
-        .startsWith("stream live: 2.5 s of live video were dropped");
+        .startsWith("stream live: 2.5 s of live video or sound were dropped");
   }
 }
