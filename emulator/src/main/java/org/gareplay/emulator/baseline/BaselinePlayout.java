@@ -14,6 +14,7 @@ final class BaselinePlayout {
   private final String stream;
   private final TreeMap<Integer, Manifest> manifestsByNumber = new TreeMap<>();
   private final PlaybackCounter playback = new PlaybackCounter();
+  private int streamId;
 
   /** The next segment to play, or -1 before the first record of the stream. */
   private int nextNumber = -1;
@@ -42,6 +43,7 @@ final class BaselinePlayout {
 
   /** Returns what was played of the stream {@code streamId} since the previous call. */
   PlaybackReport takePlaybackReport(int streamId) {
+    this.streamId = streamId;
     return playback.takeReport(streamId);
   }
 
@@ -84,7 +86,8 @@ final class BaselinePlayout {
       }
       listener.onSegmentPlayed(
           stream, nextNumber, outcome, bytes == null ? new byte[0] : bytes, nowUs);
-      playback.addOutcome(outcome, bytes == null ? 0 : bytes.length);
+      streamId = manifest == null ? streamId : manifest.segment().streamId();
+      playback.addOutcome(streamId, outcome, bytes == null ? 0 : bytes.length);
       manifestsByNumber.remove(nextNumber++);
       deadlineMs += Manifest.NOMINAL_DURATION_MS;
       needsManifest = manifest == null;

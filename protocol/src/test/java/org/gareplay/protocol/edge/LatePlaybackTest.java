@@ -128,6 +128,25 @@ class LatePlaybackTest {
   }
 
   @Test
+  void shouldCountACachedSegmentUnderTheNewCamera() {
+    phone.receiveSegment(
+        network.origin.publishSegment(
+            network.origin.captureSegment(TestOrigin.GOAL_CAMERA_ID, 20_000, false)),
+        0);
+    phone.subscribeStream("goal-camera");
+    network.runUntil(() -> phone.playouts.size() == 6, SEGMENT_US);
+    phone.subscribeStream(null);
+    network.runFor(3 * SECOND_US);
+    takeSamples();
+
+    assertThat(phone.playouts.get(5).stream()).isEqualTo("goal-camera");
+    assertThat(samples.get(0).viewing().get("live").get(0).sumSubscribedMs())
+        .isEqualTo(5 * SEGMENT_US / 1000);
+    assertThat(samples.get(0).viewing().get("goal-camera").get(0).sumSubscribedMs())
+        .isEqualTo(SEGMENT_US / 1000);
+  }
+
+  @Test
   void shouldCountUnderTheCameraOfALostReport() {
     playUnreportedSegment();
     phone.towerConnected = false;

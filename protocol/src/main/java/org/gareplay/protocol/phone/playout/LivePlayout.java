@@ -105,6 +105,11 @@ public final class LivePlayout {
     return playback.takeReport(stream == null ? 0 : stream.streamId());
   }
 
+  /** Returns whether outcomes of a stream that is no longer watched wait for a report. */
+  public boolean hasEarlierOutcomes() {
+    return playback.hasOtherStream(getStreamId());
+  }
+
   public void subscribeStream(@Nullable String name) {
     streamName = name;
     watchedSinceUs = timer.getNowUs();
@@ -235,7 +240,7 @@ public final class LivePlayout {
     resumeNumbers.put(getStreamId(), played.number() + 1);
     missedCount += played.outcome().isWhole() ? 0 : 1;
     requests.onSegmentPlayed(played);
-    playback.addOutcome(played.outcome(), played.bytes().length);
+    playback.addOutcome(getStreamId(), played.outcome(), played.bytes().length);
     listener.onSegmentPlayed(played);
   }
 }

@@ -144,7 +144,9 @@ public final class StatusReporter {
               head.createClaim()));
 
       sentAtUs = timer.getNowUs();
-      dueUs = sentAtUs + intervalUs - Times.drawDelayUs(random, intervalUs / 4);
+      // A report covers one stream, and several switches can precede it.
+      long nextIntervalUs = playout.hasEarlierOutcomes() ? FIRST_INTERVAL_US : intervalUs;
+      dueUs = sentAtUs + nextIntervalUs - Times.drawDelayUs(random, nextIntervalUs / 4);
       intervalUs = changed ? intervalUs : Math.min(MAX_INTERVAL_US, 4 * intervalUs / 3);
       timer.scheduleTimer(Math.min(dueUs, sentAtUs + getRoleIntervalUs()));
     }
