@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.media.Packager;
 import org.gareplay.server.ingest.VideoTimeline.Span;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class AudioAligner {
   /** The most that audio may lead or trail its pictures in a source's multiplex. */
   static final long MAX_SKEW_US = 3_000_000;
+
+  /** The sound that leads or trails the pictures as an encoder's padding. */
+  static final long MAX_PADDING_US = 250_000;
 
   /** Audio is written or dropped in blocks of at most 10 ms. */
   private static final int MAX_BLOCK_BYTES = Packager.SAMPLE_RATE / 100 * Decoder.BYTES_PER_SAMPLE;
@@ -79,6 +83,7 @@ final class AudioAligner {
 
   private long discardedBytes;
   private long longestDiscardBytes;
+  private final AtomicLong lostBytes = new AtomicLong();
 
   /** Output time at which the source's last written block ended. */
   private long soundEndUs;
@@ -235,6 +240,14 @@ final class AudioAligner {
     return convertToUs(longestDiscardBytes);
   }
 
+  /**
+   * Returns the sum of the discarded runs since the first written block that are longer than {@link
+   * #MAX_PADDING_US}. Any thread may call this.
+   */
+  long getLostUs() {
+    return convertToUs(lostBytes.get());
+  }
+
   /** Completes the audio of a part. What outlasts its video would displace the next part's. */
   void endPart(VideoTimeline video, OutputStream output) throws IOException {
     lookaheadUs = 0;
@@ -261,8 +274,12 @@ final class AudioAligner {
   }
 
   private void discardBlocks(int count) {
+    long countedBytes = convertToUs(discardedBytes) > MAX_PADDING_US ? discardedBytes : 0;
     for (int index = 0; index < count; index++) {
       discardedBytes += pending.remove().samples().length;
+    }
+    if (soundEndUs > 0 && convertToUs(discardedBytes) > MAX_PADDING_US) {
+      lostBytes.addAndGet(discardedBytes - countedBytes);
     }
     longestDiscardBytes = Math.max(longestDiscardBytes, discardedBytes);
   }

@@ -33,8 +33,8 @@ public interface Camera extends Closeable {
   }
 
   /**
-   * Returns the live video that a buffered source has skipped so far. The buffer hides such a gap
-   * from the chunks' capture times, in which the origin finds other dropped video.
+   * Returns the duration of the live video and sound lost so far that the origin cannot find in the
+   * chunks' capture times: gaps that a source's buffer hides, changes of tracks, and any sound.
    */
   default long getSkippedMs() {
     return 0;

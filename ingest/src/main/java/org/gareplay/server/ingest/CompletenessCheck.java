@@ -24,9 +24,6 @@ final class CompletenessCheck {
   /** A decoder removes its encoder's delay, and may need a frame to start. */
   private static final long MAX_AUDIO_LOSS_US = 150_000;
 
-  /** The sound that leads or trails the pictures as an encoder's padding. */
-  private static final long MAX_DISCARDED_SOUND_US = 250_000;
-
   private static final long MAX_DURATION_ERROR_US = 1_000_000;
 
   /** A track that runs for less of its time beside the decoded ones replaces them. */
@@ -67,13 +64,15 @@ final class CompletenessCheck {
    *
    * @param parts what was read instead of the input, if anything
    * @param discardedSoundUs the longest run of decoded sound that the output lacks
+   * @param damaged see {@link Decoder#isDamaged}
    */
-  @Nullable String findLoss(List<RecordedPart> parts, long discardedSoundUs) throws IOException {
-    if (discardedSoundUs > MAX_DISCARDED_SOUND_US) {
+  @Nullable String findLoss(List<RecordedPart> parts, long discardedSoundUs, boolean damaged)
+      throws IOException {
+    if (discardedSoundUs > AudioAligner.MAX_PADDING_US) {
       return describeLoss(discardedSoundUs, "sound whose timestamps match no picture");
     }
     try {
-      return compareParts(parts.isEmpty() ? List.of(new RecordedPart(input, 0)) : parts);
+      return compareParts(parts.isEmpty() ? List.of(new RecordedPart(input, 0)) : parts, damaged);
     } catch (InvalidVideoException e) {
       if (!parts.isEmpty() || !input.live()) {
         return "cannot verify that the recording is complete: " + e.getMessage();
@@ -84,11 +83,13 @@ final class CompletenessCheck {
     }
   }
 
-  private @Nullable String compareParts(List<RecordedPart> parts) throws IOException {
+  private @Nullable String compareParts(List<RecordedPart> parts, boolean damaged)
+      throws IOException {
     TrackCoverage video = new TrackCoverage();
     TrackCoverage audio = new TrackCoverage();
     long refreshUs = 0;
     boolean unflushed = false;
+    boolean packetsAbsent = false;
     for (RecordedPart part : parts) {
       PacketListing listing = PacketListing.listPackets(part.input());
       List<PacketTrack> pictures = addTracks(listing, listing.listVideoTracks(), video);
@@ -100,6 +101,7 @@ final class CompletenessCheck {
           addTracks(
               listing, input.isMuted() ? List.of() : listing.listAudioTracks(part.input()), audio);
       List<PacketTrack> tracks = Stream.concat(pictures.stream(), sounds.stream()).toList();
+      packetsAbsent |= isMultiplex(listing) && (damaged || hasDropout(pictures, sounds));
       long spanUs = Math.max(sumSpansUs(pictures), sumSpansUs(sounds));
       String defect =
           listing.getFormat().equals("hls") || listing.getFormat().equals("dash")
@@ -114,12 +116,27 @@ final class CompletenessCheck {
       return describeLoss(videoLossUs, "video that cannot be decoded, or is in a further track");
     }
     if (resized && unflushed && decodedVideo.getFrameCount() < video.getFrameCount()) {
-      return input.name() + " changes its picture size, before which ffmpeg discards a picture";
+      return input.name()
+          + " changes its picture size or aspect ratio, before which ffmpeg discards a picture";
     }
     long audioLossUs = audio.measureLossUs(decodedAudio);
-    return audioLossUs > MAX_AUDIO_LOSS_US
-        ? describeLoss(audioLossUs, "sound that cannot be decoded, or is in a further track")
-        : null;
+    if (audioLossUs > MAX_AUDIO_LOSS_US) {
+      return describeLoss(audioLossUs, "sound that cannot be decoded, or is in a further track");
+    }
+    return packetsAbsent ? input.name() + " is damaged: it lacks packets" : null;
+  }
+
+  /** Returns whether the format has no index or sizes that account for each packet. */
+  private static boolean isMultiplex(PacketListing listing) {
+    return SPLICEABLE_FORMATS.contains(listing.getFormat()) || listing.getFormat().equals("hls");
+  }
+
+  /** Returns whether a few whole frames of sound are absent where the video has no splice. */
+  private static boolean hasDropout(List<PacketTrack> pictures, List<PacketTrack> sounds) {
+    return sounds.stream()
+        .flatMap(sound -> sound.getGaps().listDropoutsUs().stream())
+        .anyMatch(
+            timeUs -> pictures.stream().noneMatch(video -> video.getGaps().hasGapNear(timeUs)));
   }
 
   private String describeLoss(long lossUs, String content) {
@@ -130,8 +147,7 @@ final class CompletenessCheck {
   /** Adds the first track and its replacements to {@code total}, and returns them. */
   private static List<PacketTrack> addTracks(
       PacketListing listing, List<PacketTrack> tracks, TrackCoverage total) {
-    boolean restartable =
-        SPLICEABLE_FORMATS.contains(listing.getFormat()) || listing.getFormat().equals("hls");
+    boolean restartable = isMultiplex(listing);
     List<PacketTrack> added = new ArrayList<>();
     for (PacketTrack track : tracks) {
       double concurrency =
@@ -155,6 +171,7 @@ final class CompletenessCheck {
         || listing.hasDefect(Defect.LOST_SYNC)
         || listing.hasDefect(Defect.TRUNCATION)
         || hasLostPackets(listing, tracks)
+        || tracks.stream().anyMatch(track -> track.getGaps().followsCounterJump())
         || spanUs < minDurationUs) {
       return " lacks a segment, or a part of one";
     }

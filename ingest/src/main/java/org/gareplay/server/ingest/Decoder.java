@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ final class Decoder implements AutoCloseable {
   private final Source parts;
   private final VideoFormat format;
   private final OverlapFilter overlap = new OverlapFilter();
+  private final DamageDetector damage = new DamageDetector();
 
   /** Null before the first part, and between two parts. */
   private @Nullable Part part;
@@ -85,6 +87,8 @@ final class Decoder implements AutoCloseable {
   private @Nullable TrackMonitor tracks;
   private long earliestTimestampUs = Long.MAX_VALUE;
   private volatile long decodedUs;
+  private volatile boolean tracksChanged;
+  private final AtomicLong lostSoundUs = new AtomicLong();
   private volatile boolean audioMapped = true;
   private volatile boolean ended;
   private volatile boolean exhausted;
@@ -182,6 +186,23 @@ final class Decoder implements AutoCloseable {
   boolean isTruncated() {
     return truncated
         || (hasEndedPrematurely() && (hasSize() || source.isSegmented() || parts.isRecording()));
+  }
+
+  /** Returns whether a frame in the middle of a part has lacked bytes or its reference. */
+  boolean isDamaged() {
+    return damage.isDamaged();
+  }
+
+  /**
+   * Returns whether a live input has failed because only a new connection can decode its tracks.
+   */
+  boolean hasChangedTracks() {
+    return tracksChanged;
+  }
+
+  /** Returns the duration of a live input's pictures whose sound could not be decoded. */
+  long getLostSoundUs() {
+    return lostSoundUs.get();
   }
 
   /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
@@ -342,6 +363,7 @@ final class Decoder implements AutoCloseable {
     part = next;
     limitProcess();
     tracks = next.isSplit() ? null : new TrackMonitor(partInput.audioStream() != null);
+    damage.startProcess();
     audioMapped = true;
     pictureDecoded = false;
     waitedNs = 0;
@@ -395,11 +417,10 @@ final class Decoder implements AutoCloseable {
   /** Returns the frame that {@code event} announces, if any. */
   private byte @Nullable [] handleEvent(
       DecoderLog.Event event, Part current, DecoderProcess decoder) throws IOException {
-    String problem = tracks == null ? null : tracks.findProblem(event);
-    if (problem != null && stallTimeout != null && !isFinite()) {
-      throw new InvalidVideoException(input.name() + problem);
-    }
+    damage.addEvent(event);
+    checkTracks(event);
     if (event instanceof DecoderLog.Picture picture) {
+      lostSoundUs.addAndGet(audioUnusable ? picture.getNominalDurationUs() : 0);
       recordTimestamp(picture.timestampUs());
       pictureDecoded = true;
       skippedSegmentCount = 0;
@@ -438,11 +459,22 @@ final class Decoder implements AutoCloseable {
         && !decoder.isPiped()
         && (event instanceof DecoderLog.UndeclaredAudio
             || event instanceof DecoderLog.ProgramChange)) {
+      tracksChanged = true;
       throw new InvalidVideoException(input.name() + " has changed its audio tracks");
     } else if (event instanceof DecoderLog.Forgery) {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     }
     return null;
+  }
+
+  private void checkTracks(DecoderLog.Event event) throws InvalidVideoException {
+    TrackMonitor monitor = tracks;
+    String problem = monitor == null ? null : monitor.findProblem(event);
+    if (monitor != null && problem != null && stallTimeout != null && !isFinite()) {
+      tracksChanged = true;
+      lostSoundUs.addAndGet(monitor.getLostSoundUs());
+      throw new InvalidVideoException(input.name() + problem);
+    }
   }
 
   private void handleOpening(SourceDescription description, Part current, DecoderProcess decoder)

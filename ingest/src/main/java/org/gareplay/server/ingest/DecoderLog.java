@@ -89,6 +89,13 @@ final class DecoderLog {
           FfmpegProcess.LOG_CONTEXT
               + "\\[warning] (Failed to open segment|skipping \\d+ segments ahead)");
 
+  /** The decoders of MPEG video, H.264 and HEVC lack a picture's bytes or its reference. */
+  private static final Pattern INCOMPLETE_PICTURE =
+      Pattern.compile("concealing \\d+ DC, |Frame num gap \\d|Could not find ref with POC ");
+
+  /** A video decoder initialises itself, as that of MPEG-2 does for another aspect ratio. */
+  private static final String DECODER_START = " chosen by get_format().";
+
   private static final String HTTP_REQUEST = "[debug] request: GET ";
   private static final String MISSING_DASH_SEGMENT = "[warning] Failed to open fragment";
   private static final String FRAGMENT_HEADER = ", using it for dts";
@@ -123,6 +130,9 @@ final class DecoderLog {
   /** A decoder has refused a packet. */
   record DecodingError(boolean audio) implements Event {}
 
+  /** The video decoder has replaced bytes or a reference that it lacks. */
+  record IncompletePicture() implements Event {}
+
   /** MPEG-TS has a new version of its list of tracks. */
   record ProgramChange() implements Event {}
 
@@ -130,12 +140,17 @@ final class DecoderLog {
    * The next raw picture.
    *
    * @param framesPerSecond the nominal rate, or 0
-   * @param resized whether its size in the source differs from that of this process's previous one
+   * @param resized whether the source's size or aspect ratio has changed in this process
    */
   record Picture(long timestampUs, ColourSpace colours, double framesPerSecond, boolean resized)
       implements Event {
     Picture(long timestampUs, ColourSpace colours, double framesPerSecond) {
       this(timestampUs, colours, framesPerSecond, /* resized= */ false);
+    }
+
+    long getNominalDurationUs() {
+      return Math.round(
+          1e6 / (framesPerSecond >= 1 ? framesPerSecond : VideoFormat.BASE_FRAMES_PER_SECOND));
     }
   }
 
@@ -170,6 +185,7 @@ final class DecoderLog {
   private @Nullable String pixelFormat;
   private boolean highDefinition;
   private String size = "";
+  private boolean decoderStarted;
   private boolean resized;
   private String matrix = "";
   private String primaries = "";
@@ -268,6 +284,11 @@ final class DecoderLog {
       listener.accept(new UnmappedAudio());
     } else if (MISSING_CHANNEL.matcher(line).find()) {
       listener.accept(new MissingChannel());
+    } else if (INCOMPLETE_PICTURE.matcher(line).find()) {
+      listener.accept(new IncompletePicture());
+    } else if (line.contains(DECODER_START)) {
+      resized |= decoderStarted;
+      decoderStarted = true;
     }
     for (Matcher token = TOKEN.matcher(line); token.find(); ) {
       parseToken(token);
@@ -338,7 +359,7 @@ final class DecoderLog {
       highDefinition = Math.min(width, height) > 576 || Math.max(width, height) >= 1280;
       String previousSize = size;
       size = width + "x" + height;
-      resized = !previousSize.isEmpty() && !previousSize.equals(size);
+      resized |= !previousSize.isEmpty() && !previousSize.equals(size);
     } else if (nonce.equals(token.group("rate"))) {
       listener.accept(
           new Sound(

@@ -60,6 +60,13 @@ public final class FfmpegCamera implements Camera {
   /** Whether ffmpeg reads in real time, so that it does not overtake the source. */
   private boolean readRateLimited;
 
+  /** What earlier connections and their replacement have lost, beyond the repeat filter's count. */
+  private long lostUs;
+
+  /** Whether no chunk has followed a change of tracks in a source without a buffer. */
+  private boolean changingTracks;
+
+  private long latestChunkNs;
   private boolean chunkReturned;
   private int failedDownloadCount;
   private volatile boolean knownLive;
@@ -134,8 +141,10 @@ public final class FfmpegCamera implements Camera {
   }
 
   @Override
-  public long getSkippedMs() {
-    return knownLive ? repeatFilter.getSkippedUs() / 1000 : 0;
+  public synchronized long getSkippedMs() {
+    return knownLive
+        ? (repeatFilter.getSkippedUs() + lostUs + pipeline.getLostSoundUs()) / 1000
+        : 0;
   }
 
   @Override
@@ -156,7 +165,7 @@ public final class FfmpegCamera implements Camera {
         if (chunk != null
             && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
           reportRecovery();
-          chunkReturned = true;
+          recordChunk(chunk);
           return paceChunk(chunk, decoder);
         }
         if (isFinite()) {
@@ -203,6 +212,17 @@ public final class FfmpegCamera implements Camera {
     if (listener != null) {
       listener.close();
     }
+  }
+
+  /** The origin finds a reconnection in the capture times only if it takes over 0.75 s. */
+  private synchronized void recordChunk(CaptureChunk chunk) {
+    long nowNs = System.nanoTime();
+    if (changingTracks) {
+      lostUs += Math.max(0, (nowNs - latestChunkNs) / 1000 - 1000L * chunk.getDurationMs());
+    }
+    changingTracks = false;
+    latestChunkNs = nowNs;
+    chunkReturned = true;
   }
 
   private @Nullable CaptureChunk paceChunk(CaptureChunk chunk, Decoder decoder) throws IOException {
@@ -291,6 +311,9 @@ public final class FfmpegCamera implements Camera {
   /** Returns false if the camera has been closed. */
   private boolean reopenInput(Input next) throws IOException {
     connection = next.withDecoderOptions(readRateLimited ? List.of("-re") : List.of());
+    Decoder decoder = pipeline.getDecoder();
+    changingTracks |=
+        chunkReturned && decoder.hasChangedTracks() && !decoder.getSource().isSegmented();
     chunkReturned = false;
     // A recording is opened again only to be played from its start.
     repeatFilter = knownLive ? repeatFilter : new RepeatFilter();
@@ -300,6 +323,7 @@ public final class FfmpegCamera implements Camera {
       if (closed) {
         return false;
       }
+      lostUs += pipeline.getLostSoundUs();
       pipeline = startPipeline();
     }
     openedNs = System.nanoTime();

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a recording holds, from ffprobe's pass over the packets of all its tracks. */
@@ -31,6 +32,10 @@ final class PacketListing {
    */
   private static final List<String> SEGMENT_OPTIONS =
       List.of("-seg_format_options", "resync_size=32");
+
+  /** The demuxer of MPEG-TS marks the packet that precedes a jump of the continuity counter. */
+  private static final Pattern COUNTER_JUMP =
+      Pattern.compile("Packet corrupt \\(stream = (\\d{1,4}), dts = (\\d{1,11})\\)");
 
   /** What the demuxer can report. */
   enum Defect {
@@ -52,7 +57,7 @@ final class PacketListing {
     }
   }
 
-  private final Map<String, PacketTrack> tracks = new HashMap<>();
+  private final Map<String, PacketTrack> tracks = new ConcurrentHashMap<>();
   private final List<String> videoIndexes = new ArrayList<>();
   private final List<String> audioIndexes = new ArrayList<>();
   private final Set<Defect> defects = ConcurrentHashMap.newKeySet();
@@ -170,6 +175,10 @@ final class PacketListing {
   }
 
   private void parseLogLine(String line) {
+    Matcher jump = COUNTER_JUMP.matcher(line);
+    if (jump.find()) {
+      getTrack(jump.group(1)).getGaps().addCounterJump(Long.parseLong(jump.group(2)) * 100 / 9);
+    }
     for (Defect defect : Defect.values()) {
       if (defect.pattern.matcher(line).lookingAt()) {
         defects.add(defect);

@@ -33,6 +33,7 @@ final class PacketTrack {
   private record Interval(long startUs, long endUs) {}
 
   private final TrackCoverage coverage = new TrackCoverage();
+  private final TrackGaps gaps = new TrackGaps();
   private final List<Interval> intervals = new ArrayList<>();
   private boolean started;
   private boolean joinedLate;
@@ -61,6 +62,7 @@ final class PacketTrack {
     if (timestampUs != DecoderLog.NO_TIMESTAMP) {
       addInterval(timestampUs, timestampUs + packet.durationUs());
     }
+    gaps.addPacket(timestampUs, packet.durationUs());
     lastIndex = packet.index();
     if (!started) {
       return;
@@ -73,6 +75,10 @@ final class PacketTrack {
       coverage.addFrame(timestampUs, /* defaultStepUs= */ 0);
       latestShownUs = Math.max(latestShownUs, timestampUs);
     }
+  }
+
+  TrackGaps getGaps() {
+    return gaps;
   }
 
   TrackCoverage getCoverage() {

@@ -154,7 +154,13 @@ final class Pipeline implements AutoCloseable {
 
   /** Returns, after the last chunk of a recording, the error if the chunks lack a part of it. */
   @Nullable String findLoss() throws IOException {
-    return completeness.findLoss(parts.listRecordedParts(), synchroniser.getDiscardedSoundUs());
+    return completeness.findLoss(
+        parts.listRecordedParts(), synchroniser.getDiscardedSoundUs(), decoder.isDamaged());
+  }
+
+  /** Returns the duration of a live input's sound that the chunks lack. */
+  long getLostSoundUs() {
+    return decoder.getLostSoundUs() + synchroniser.getLostSoundUs();
   }
 
   /** Waits for the chunk that {@link #readChunk} returns next. */

@@ -143,6 +143,11 @@ final class Synchroniser {
     return audio.getLongestDiscardUs();
   }
 
+  /** See {@link AudioAligner#getLostUs}. */
+  long getLostSoundUs() {
+    return audio.getLostUs();
+  }
+
   void addAudio(long timestampUs, byte[] samples) throws IOException {
     Output started = previousPicture == null || partEnded ? null : output;
     if (fragments != null) {

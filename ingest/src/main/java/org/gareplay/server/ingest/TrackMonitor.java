@@ -24,6 +24,7 @@ final class TrackMonitor {
   private int awaitedSoundCount;
   private int excessVideoErrorCount;
   private int excessAudioErrorCount;
+  private long lostSoundUs;
 
   TrackMonitor(boolean audioSelected) {
     this.audioSelected = audioSelected;
@@ -48,14 +49,21 @@ final class TrackMonitor {
         : null;
   }
 
+  /** Returns the duration of the pictures since the latest sound, if a change may have ended it. */
+  long getLostSoundUs() {
+    return audioSelected && (audioAdded || awaitedSoundCount > 0) ? lostSoundUs : 0;
+  }
+
   private void countEvent(DecoderLog.Event event) {
-    if (event instanceof DecoderLog.Picture) {
+    if (event instanceof DecoderLog.Picture picture) {
+      lostSoundUs += audioDecoded ? picture.getNominalDurationUs() : 0;
       pictureDecoded = true;
       silentPictureCount++;
       excessVideoErrorCount = Math.max(0, excessVideoErrorCount - 1);
     } else if (event instanceof DecoderLog.Sound) {
       audioDecoded = true;
       silentPictureCount = 0;
+      lostSoundUs = 0;
       awaitedSoundCount = Math.max(0, awaitedSoundCount - 1);
       excessAudioErrorCount = Math.max(0, excessAudioErrorCount - 1);
     } else if (event instanceof DecoderLog.UndeclaredAudio) {

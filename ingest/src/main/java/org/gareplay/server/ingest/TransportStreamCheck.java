@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds what the published tracks of a recording in MPEG-TS lack. ffprobe skips the same bytes as
  * the decoder, so its listing cannot show that. A track's continuity counter (ISO/IEC 13818-1,
- * section 2.4.3.3) may jump only at a splice, which starts with an entry point of the video.
+ * section 2.4.3.3) may jump only at a splice, which starts with an entry point of the video. If the
+ * timestamps go on there, a splice has whole pictures without a gap, or else starts a new file.
  */
 final class TransportStreamCheck implements Demuxer.PacketSink {
   private static final int BUFFER_BYTES = 1 << 16;
@@ -24,6 +25,9 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
   private static final int DISCONTINUITY_FLAG = 0x80;
   private static final int FIRST_AUDIO_STREAM_ID = 0xc0;
   private static final int FIRST_VIDEO_STREAM_ID = 0xe0;
+
+  /** A longer step of the timestamps leads to another recording. */
+  private static final long MAX_LOSS_US = 60_000_000;
 
   /** The state of the current track of one medium. */
   private static final class Continuity {
@@ -34,6 +38,7 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
     private int unexplainedPid = -1;
   }
 
+  private final TransportStreamDemuxer demuxer;
   private final Continuity video = new Continuity();
   private final Continuity audio = new Continuity();
 
@@ -43,9 +48,23 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
   /** Whether a picture has started since the audio's counter has jumped. */
   private boolean pictureStarted;
 
+  private long pictureUs = DecoderLog.NO_TIMESTAMP;
+  private long pictureStepUs;
+
+  /** Whether the latest packet of video has stuffing, as nearly every picture's last one does. */
+  private boolean pictureEnded;
+
+  /** Whether such a packet has had a successor in the same picture. */
+  private boolean pictureMerged;
+
+  /** The PID of an audio PES packet that is shorter than it declares, or -1. */
+  private int incompletePid = -1;
+
   private @Nullable String defect;
 
-  private TransportStreamCheck() {}
+  private TransportStreamCheck(Input input) {
+    demuxer = new TransportStreamDemuxer(input);
+  }
 
   /** Reads all of a file or a URL, and returns the text that follows its name in an error. */
   static @Nullable String findDefect(Input input) throws IOException {
@@ -61,8 +80,8 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
   }
 
   private static @Nullable String findDefect(Input input, InputStream stream) throws IOException {
-    TransportStreamCheck check = new TransportStreamCheck();
-    TransportStreamDemuxer demuxer = new TransportStreamDemuxer(input);
+    TransportStreamCheck check = new TransportStreamCheck(input);
+    TransportStreamDemuxer demuxer = check.demuxer;
     demuxer.readPackets(new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES)), check);
     check.endPicture();
     long skippedByteCount = demuxer.getDamagedByteCount();
@@ -91,11 +110,37 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
         && header.streamId() < FIRST_VIDEO_STREAM_ID) {
       reportDefect(" has sound on PID " + packet.track().id() + ", which it declares as video");
     }
+    if (packet.startsUnit()) {
+      checkPictureStep(packet);
+    }
+    pictureMerged = !packet.startsUnit() && (pictureMerged || pictureEnded);
+    pictureEnded = hasStuffing(packet.bytes());
     if (packet.entryPoint()) {
       entered = true;
       video.unexplainedPid = -1;
       audio.unexplainedPid = -1;
     }
+  }
+
+  private void checkPictureStep(Packet packet) {
+    boolean timed =
+        pictureUs != DecoderLog.NO_TIMESTAMP && packet.decodingUs() != DecoderLog.NO_TIMESTAMP;
+    long stepUs = timed ? packet.decodingUs() - pictureUs : 0;
+    boolean continued = stepUs > 0 && stepUs <= MAX_LOSS_US;
+    boolean gap = pictureStepUs > 0 && 2 * stepUs > 3 * pictureStepUs;
+    boolean newFile = video.counter <= 1 && demuxer.getPatCounter() <= 1;
+    boolean jumped = video.unexplainedPid >= 0;
+    if (continued && (jumped ? !newFile && (gap || !pictureEnded) : gap && pictureMerged)) {
+      reportLoss(packet.track().id());
+    }
+    pictureUs = packet.decodingUs();
+    pictureStepUs = stepUs;
+  }
+
+  /** An adaptation field without flags has no other purpose. */
+  private static boolean hasStuffing(byte[] packet) {
+    int offset = TransportStreamDemuxer.getPayloadOffset(packet);
+    return offset == 5 || (offset > 5 && (packet[5] == 0 || packet[offset - 1] == -1));
   }
 
   private void addAudio(Packet packet) {
@@ -106,14 +151,21 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
       reportDefect(" has several tracks of sound before its first picture");
     }
     pictureStarted &= audio.unexplainedPid >= 0;
+    int missingByteCount = 0;
     for (int offset = 0; offset < packet.bytes().length; offset += PACKET_BYTES) {
-      PesHeader header =
-          checkPacket(
-              audio, track, Arrays.copyOfRange(packet.bytes(), offset, offset + PACKET_BYTES));
+      byte[] bytes = Arrays.copyOfRange(packet.bytes(), offset, offset + PACKET_BYTES);
+      PesHeader header = checkPacket(audio, track, bytes);
+      missingByteCount += header == null ? 0 : header.packetBytes();
+      missingByteCount -= PACKET_BYTES - TransportStreamDemuxer.getPayloadOffset(bytes);
       if (header != null && header.isVideo()) {
         reportDefect(" has video on PID " + track.id() + ", which it declares as sound");
       }
     }
+    // A capture may end within a PES packet, and another one may follow it.
+    if (incompletePid == track.id() && audio.unexplainedPid < 0) {
+      reportLoss(incompletePid);
+    }
+    incompletePid = missingByteCount > 0 ? track.id() : -1;
     audio.unexplainedPid = entered ? -1 : audio.unexplainedPid;
     entered = false;
   }

@@ -68,6 +68,7 @@ final class TransportStreamDemuxer implements Demuxer {
   private final SequenceTracker sequences = new SequenceTracker();
   private int stride;
   private long damagedByteCount;
+  private int patCounter;
 
   TransportStreamDemuxer(Input input) {
     selector = new TrackSelector(input);
@@ -123,6 +124,11 @@ final class TransportStreamDemuxer implements Demuxer {
   /** Returns the length of the bytes that were skipped where packets should have been. */
   long getDamagedByteCount() {
     return damagedByteCount;
+  }
+
+  /** Returns the continuity counter of the latest packet of the program association table. */
+  int getPatCounter() {
+    return patCounter;
   }
 
   /** Returns the distance between {@code count} packets from {@code offset}, or 0. */
@@ -192,6 +198,7 @@ final class TransportStreamDemuxer implements Demuxer {
       return;
     }
     if (tables.isTablePid(pid)) {
+      patCounter = pid == 0 ? packet[3] & 0xf : patCounter;
       tables.addPayload(pid, startsUnit(packet), packet, offset);
       if (!tables.listTracks().isEmpty()) {
         selector.setTracks(tables.listTracks());

@@ -32,6 +32,7 @@ class SynchroniserTest {
   private LongUnaryOperator audioClock = timeUs -> timeUs;
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
+  private long lostSoundUs;
   private boolean fragmented;
   private long firstFragmentUs;
   private boolean separateFragments;
@@ -45,6 +46,15 @@ class SynchroniserTest {
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
+
+  @ParameterizedTest
+  @CsvSource({"0,0,0", "2,1500,2100"})
+  void countsSoundThatArrivesAfterItsPictures(int withheldSeconds, long minMs, long maxMs)
+      throws IOException {
+    audioWithheld = timeUs -> timeUs >= 8 * SECOND_US && timeUs < (8 + withheldSeconds) * SECOND_US;
+    playSource();
+    assertThat(lostSoundUs / 1000).isBetween(minMs, maxMs);
+  }
 
   @ParameterizedTest
   @CsvSource({"0,12", "8,9", "8,20", "8,30"})
@@ -314,6 +324,7 @@ class SynchroniserTest {
     }
     synchroniser.finishOutput(0);
     audioOutput = ByteBuffer.wrap(audio.toByteArray());
+    lostSoundUs = synchroniser.getLostSoundUs();
   }
 
   private byte[] createBlock(long captureUs) {

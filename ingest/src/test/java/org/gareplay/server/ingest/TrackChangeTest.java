@@ -172,6 +172,25 @@ class TrackChangeTest {
   }
 
   @Test
+  void countsTheSoundThatAChangeInLiveHlsCosts() throws Exception {
+    Files.write(directory.resolve("0.ts"), createStream("-t 2 -f mpegts"));
+    Files.write(
+        directory.resolve("1.ts"),
+        createStream("-vf negate -output_ts_offset 2 -tables_version 1 -c:a mp2 -f mpegts"));
+    writeLivePlaylist("0.ts", "1.ts");
+    try (TestWebServer server =
+        new TestWebServer(false, name -> Files.readAllBytes(directory.resolve(name)))) {
+      server.enableCookie();
+      CameraInput input = new CameraInput(server.getUrl("live.m3u8"), null, false);
+      try (Camera camera = FfmpegCamera.open(input, TestVideos.SMALL_FORMAT)) {
+        Recording.readSegments(camera.getFormat(), camera::readChunk, 2);
+
+        assertThat(camera.getSkippedMs()).isBetween(500L, 6000L);
+      }
+    }
+  }
+
+  @Test
   void addsLateLatmOfLiveHls() throws Exception {
     Files.write(
         directory.resolve("0.ts"), createStream("-af atrim=1 -mpegts_flags latm -f mpegts"));

@@ -1,0 +1,31 @@
+# Absent packets in MPEG-PS, MPEG-TS and HLS passed the check
+
+- **Found by:** Reading the [check of a recording](../recording-completeness.md).
+- **Symptom:** `publish` exited with 0, and an upload got 201, although pictures were incomplete or frames were absent.
+- **Cause:** ffprobe's listing and the decoder read the same remaining packets, so they agree. MPEG-PS numbers no packets, the counter of MPEG-TS has 4 bits and was allowed to jump before any key frame, and HLS needed a gap of 150 ms.
+- **Test:** `AbsentPacketTest`.
+
+| Loss | Evidence that is now used |
+|---|---|
+| Part of a frame, or a reference picture | The decoder conceals macroblocks, finds a gap in `frame_num` or a missing POC, or refuses a frame of sound (`DamageDetector`). |
+| MPEG-TS before a key frame | The counter jumps while the timestamps go on, and either they have a gap or the previous picture's last packet has no stuffing. A new file is exempt: its video's and its PAT's counters both start at 0 or 1. |
+| 16 packets from a picture's start | The timestamps have a gap, and the previous picture goes on after a packet with stuffing. |
+| 16 packets within sound | The PES packet is shorter than it declares. |
+| Whole frames of sound | A gap of up to 0.75 s that is a whole number of frames, where the video has none (`TrackGaps`). ffmpeg's default PES packet of sound can be exactly 16 packets long. |
+| One frame in HLS | A gap directly after the packet at which the counter jumps, in a track of constant rate. |
+| The picture before a change of MPEG-2's aspect ratio | The decoder logs its second initialisation, which then demands as many frames as packets, like a change of size. The frames' ratio was tried first, but Matroska overrides it. |
+
+## What no check can see
+
+- **A loss whose result is a valid recording.** MPEG-PS without one whole group of pictures and its sound has the bytes of an edited one: each group starts a pack, and nothing counts the packs. The same holds for MPEG-TS if the pictures before a key frame take a multiple of 16 packets: with a variable frame rate, the muxer writes those very bytes for a pause. Refusing these would refuse every screen recording.
+- **The last frames,** because a capture may end anywhere.
+
+## What this check does not see
+
+- The decoder's report precedes its picture by up to 16 threads, so it cannot be told from that of a cut first or last picture within 20 pictures of a part's ends. ffmpeg 5.1 has a flag on the frame, but copies it between threads before it is set. A second decoding with one thread was not built: it would double an upload's cost.
+- ffmpeg's HEVC decoder conceals nothing, so it may not report 16 packets that are absent within a picture.
+- One loss in 64 before a key frame leaves both counters at 0 or 1, and passes if the decoder does not see it.
+
+## Cost
+
+A recording whose recorder dropped a few frames of sound now gives exit code 2, after all of it has been saved; as an upload in MPEG-TS it gets 422.
