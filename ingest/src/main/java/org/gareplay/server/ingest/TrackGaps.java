@@ -19,6 +19,9 @@ final class TrackGaps {
   /** Covers the rounding of a gap's timestamps, and of the duration of each frame in it. */
   private static final long MAX_ROUNDING_US = 12;
 
+  /** A dropout lies between so many regular steps. The parser of another codec gives none. */
+  private static final int MIN_REGULAR_COUNT = 8;
+
   /** A track with gaps after a larger share of its packets has a variable frame rate. */
   private static final double MAX_GAP_SHARE = 0.05;
 
@@ -33,6 +36,8 @@ final class TrackGaps {
   private long previousUs = DecoderLog.NO_TIMESTAMP;
   private long previousDurationUs;
   private long previousStepUs;
+  private long regularCount;
+  private long candidateUs = DecoderLog.NO_TIMESTAMP;
   private long packetCount;
 
   /** {@code durationUs} is 0 if unknown. */
@@ -79,12 +84,16 @@ final class TrackGaps {
     if (frameCount > 1 || stepUs < 0) {
       gapsUs.add(previousUs);
     }
-    // ffprobe understates the duration of linear PCM in MPEG-PS.
-    if (frameCount > 1
-        && stepUs <= MAX_DROPOUT_US
-        && dropoutsUs.size() < MAX_ENTRY_COUNT
-        && (isMultiple(stepUs, previousDurationUs) || isMultiple(stepUs, previousStepUs))) {
-      dropoutsUs.add(previousUs);
+    if (frameCount != 1) {
+      // ffprobe understates the duration of linear PCM in MPEG-PS.
+      boolean whole = isMultiple(stepUs, previousDurationUs) || isMultiple(stepUs, previousStepUs);
+      candidateUs =
+          whole && stepUs <= MAX_DROPOUT_US && regularCount >= MIN_REGULAR_COUNT
+              ? previousUs
+              : DecoderLog.NO_TIMESTAMP;
+      regularCount = 0;
+    } else if (++regularCount == MIN_REGULAR_COUNT && candidateUs != DecoderLog.NO_TIMESTAMP) {
+      dropoutsUs.add(candidateUs);
     }
     previousStepUs = stepUs;
   }
