@@ -91,6 +91,12 @@ final class ByteStreamSource implements Source {
   }
 
   @Override
+  public long getSkippedUs() {
+    Source replacement = location;
+    return replacement == null ? 0 : replacement.getSkippedUs();
+  }
+
+  @Override
   public List<RecordedPart> listRecordedParts() {
     Source replacement = location;
     return replacement == null ? List.of() : replacement.listRecordedParts();

@@ -142,9 +142,7 @@ public final class FfmpegCamera implements Camera {
 
   @Override
   public synchronized long getSkippedMs() {
-    return knownLive
-        ? (repeatFilter.getSkippedUs() + lostUs + pipeline.getLostSoundUs()) / 1000
-        : 0;
+    return knownLive ? (repeatFilter.getSkippedUs() + lostUs + pipeline.getLostUs()) / 1000 : 0;
   }
 
   @Override
@@ -323,7 +321,7 @@ public final class FfmpegCamera implements Camera {
       if (closed) {
         return false;
       }
-      lostUs += pipeline.getLostSoundUs();
+      lostUs += pipeline.getLostUs();
       pipeline = startPipeline();
     }
     openedNs = System.nanoTime();

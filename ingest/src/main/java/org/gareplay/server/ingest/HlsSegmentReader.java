@@ -25,6 +25,11 @@ final class HlsSegmentReader implements Closeable {
   /** Twenty seconds at 50 Mbit/s. */
   private static final int MAX_SEGMENT_BYTES = 128 << 20;
 
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** Repeating a slower failure would empty the buffer of three segments. */
+  private static final long MAX_RETRIED_ATTEMPT_NS = 2_000_000_000;
+
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int AES_BLOCK_BYTES = 16;
   private static final Pattern AES_KEY =
@@ -78,6 +83,19 @@ final class HlsSegmentReader implements Closeable {
   }
 
   private byte[] fetchBytes(Location location) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      long startNs = System.nanoTime();
+      try {
+        return downloadBytes(location);
+      } catch (InvalidVideoException e) {
+        if (attempt == MAX_ATTEMPT_COUNT || System.nanoTime() - startNs > MAX_RETRIED_ATTEMPT_NS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private byte[] downloadBytes(Location location) throws IOException {
     List<String> options = new ArrayList<>(input.protocolOptions());
     Matcher range = RANGE.matcher(location.range());
     long maxByteCount = Long.MAX_VALUE;
@@ -100,6 +118,10 @@ final class HlsSegmentReader implements Closeable {
           throw new InvalidVideoException(
               "a segment of %s exceeds %d bytes".formatted(input.name(), MAX_SEGMENT_BYTES));
         }
+      }
+      if (bytes.size() < (range.matches() ? maxByteCount : download.getDeclaredByteCount())) {
+        throw new InvalidVideoException(
+            "a segment of %s ends after %d bytes".formatted(input.name(), bytes.size()));
       }
     }
     return bytes.toByteArray();

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.server.ingest.MediaPlaylist.Segment;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,11 @@ final class LiveHlsSource implements Source {
   /** Whether the latest bytes have ended at another initialisation section. */
   private volatile boolean mapChanged = true;
 
+  /** The duration of the segments skipped since the latest fetched one. */
+  private long gapUs;
+
+  private boolean discontinuityInGap;
+  private final AtomicLong skippedUs = new AtomicLong();
   private Source current = Source.ofParts(List.of());
   private volatile boolean closed;
 
@@ -89,6 +95,11 @@ final class LiveHlsSource implements Source {
   }
 
   @Override
+  public long getSkippedUs() {
+    return skippedUs.get();
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
     reader.close();
@@ -114,6 +125,12 @@ final class LiveHlsSource implements Source {
   /** RFC 8216, section 6.3.4: an unchanged playlist is reloaded after half the interval. */
   private void addSegments(Manifest playlist, long requestNs) throws InvalidVideoException {
     List<Segment> listed = HlsSplitter.listSegments(playlist);
+    // A cache may return an older playlist, but not one that is older than the start of playback.
+    if (!listed.isEmpty()
+        && listed.get(listed.size() - 1).sequenceNumber() + 2 * START_SEGMENT_COUNT
+            < nextSequenceNumber) {
+      throw new InvalidVideoException(input.name() + " has restarted its media sequence");
+    }
     int start = nextSequenceNumber < 0 ? Math.max(0, listed.size() - START_SEGMENT_COUNT) : 0;
     for (Segment segment : listed.subList(start, listed.size())) {
       if (!HlsSegmentReader.supportsSegment(segment)) {
@@ -183,6 +200,8 @@ final class LiveHlsSource implements Source {
           fetchNextBytes(segment);
         } catch (InvalidVideoException e) {
           segments.poll();
+          gapUs += segment.durationUs();
+          discontinuityInGap |= segment.startsRun();
           reportSkippedSegment(e.getMessage());
         }
       }
@@ -201,6 +220,9 @@ final class LiveHlsSource implements Source {
       }
       byte[] media = reader.fetchMedia(segment);
       segments.remove();
+      skippedUs.addAndGet(discontinuityInGap || segment.startsRun() ? gapUs : 0);
+      gapUs = 0;
+      discontinuityInGap = false;
       unread =
           started
               ? ByteBuffer.wrap(media)

@@ -158,9 +158,9 @@ final class Pipeline implements AutoCloseable {
         parts.listRecordedParts(), synchroniser.getDiscardedSoundUs(), decoder.isDamaged());
   }
 
-  /** Returns the duration of a live input's sound that the chunks lack. */
-  long getLostSoundUs() {
-    return decoder.getLostSoundUs() + synchroniser.getLostSoundUs();
+  /** Returns what the chunks lack of a live input, beyond the gaps in its timestamps. */
+  long getLostUs() {
+    return parts.getSkippedUs() + decoder.getLostSoundUs() + synchroniser.getLostSoundUs();
   }
 
   /** Waits for the chunk that {@link #readChunk} returns next. */

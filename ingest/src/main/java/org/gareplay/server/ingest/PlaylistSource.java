@@ -106,6 +106,12 @@ final class PlaylistSource implements Source {
   }
 
   @Override
+  public long getSkippedUs() {
+    Source live = liveSource;
+    return live == null ? 0 : live.getSkippedUs();
+  }
+
+  @Override
   public List<RecordedPart> listRecordedParts() {
     return recordedParts;
   }

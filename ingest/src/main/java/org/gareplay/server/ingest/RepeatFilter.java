@@ -16,11 +16,8 @@ final class RepeatFilter {
   /** The deinterlacer's first pictures differ from those of an earlier connection. */
   private static final int RESUME_PICTURE_COUNT = 3;
 
-  /** A longer step between two published pictures is a segment that could not be fetched. */
+  /** A longer step between two published pictures is an absent or damaged segment. */
   private static final long MIN_GAP_US = 300_000;
-
-  /** Less is not reported as dropped video for any other source either. */
-  private static final long MIN_SKIP_US = 750_000;
 
   private record Fingerprint(long timestampUs, long checksum) {}
 
@@ -79,7 +76,7 @@ final class RepeatFilter {
   /** A step that the frame rate explains, or a jump to unrelated timestamps, skips nothing. */
   private void recordStep(long stepUs) {
     if (intervalUs > 0
-        && stepUs > Math.max(MIN_SKIP_US, 3 * intervalUs)
+        && stepUs > Math.max(MIN_GAP_US, 3 * intervalUs)
         && stepUs < FragmentTracker.MAX_FRAGMENT_US) {
       skippedUs += stepUs - intervalUs;
     }

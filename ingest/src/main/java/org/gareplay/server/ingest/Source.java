@@ -36,6 +36,11 @@ interface Source extends AutoCloseable {
     return false;
   }
 
+  /** Returns the duration of the segments skipped where the timestamps cannot show a gap. */
+  default long getSkippedUs() {
+    return 0;
+  }
+
   /** Returns what was read instead of the input itself, after the last part. */
   default List<RecordedPart> listRecordedParts() {
     return List.of();

@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,6 +34,8 @@ class LiveHlsTest {
 
   /** The lines of each segment in the media playlist. */
   private final List<String> entries = new ArrayList<>();
+
+  private String interruptedName = "";
 
   @ParameterizedTest
   @CsvSource({
@@ -133,6 +136,53 @@ class LiveHlsTest {
   }
 
   @Test
+  void requestsAnInterruptedSegmentAgain() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      Files.write(directory.resolve(index + ".ts"), createTransportStream(index, ""));
+      entries.add(SEGMENT_TAG + index + ".ts\n");
+    }
+    interruptedName = "1.ts";
+
+    checkPlaylist("live.m3u8");
+  }
+
+  @Test
+  void countsAnUnavailableSegmentBeforeARestartOfTheTimestamps() throws IOException {
+    Files.write(directory.resolve("0.ts"), createTransportStream(0, ""));
+    Path file =
+        Files.writeString(
+            directory.resolve("live.m3u8"),
+            "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n#EXTINF:2,\n1.ts\n"
+                + "#EXT-X-DISCONTINUITY\n#EXTINF:2,\n0.ts\n");
+
+    checkSkippedSegment(file);
+  }
+
+  @Test
+  void reconnectsIfTheMediaSequenceRestarts() throws IOException {
+    byte[] segment = createTransportStream(0, "");
+    AtomicInteger sequenceNumber = new AtomicInteger(100);
+    TestWebServer.Content content =
+        path ->
+            path.endsWith(".ts")
+                ? segment
+                : "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%s\n%s0.ts\n"
+                    .formatted(sequenceNumber, SEGMENT_TAG)
+                    .getBytes(StandardCharsets.UTF_8);
+    try (TestWebServer server = new TestWebServer(false, content);
+        Pipeline pipeline =
+            new Pipeline(resolveInput(server.getUrl("live.m3u8")), TestVideos.SMALL_FORMAT)) {
+      assertThat(pipeline.readChunk()).isNotNull();
+      sequenceNumber.set(0);
+
+      assertThatThrownBy(
+              () ->
+                  Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 9))
+          .hasMessageContaining("restarted its media sequence");
+    }
+  }
+
+  @Test
   void countsAnUnavailableSegmentAsSkipped() throws IOException {
     StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:1\n");
     for (int index = 0; index < 3; index++) {
@@ -140,8 +190,11 @@ class LiveHlsTest {
       playlist.append(SEGMENT_TAG + index + ".ts\n");
     }
     Files.delete(directory.resolve("1.ts"));
-    Path file = Files.writeString(directory.resolve("live.m3u8"), playlist);
 
+    checkSkippedSegment(Files.writeString(directory.resolve("live.m3u8"), playlist));
+  }
+
+  private void checkSkippedSegment(Path file) throws IOException {
     try (TestFileServer server = new TestFileServer(directory);
         Camera camera =
             FfmpegCamera.open(
@@ -185,6 +238,7 @@ class LiveHlsTest {
       Input selected =
           name.startsWith("master") ? VariantSelector.selectVariant(input, false) : input;
       requestCount.set(0);
+      server.interruptNextResponse(interruptedName);
       try (Pipeline pipeline = new Pipeline(selected, TestVideos.SMALL_FORMAT)) {
         Path result =
             TestVideos.saveRecording(
