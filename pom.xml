@@ -27,6 +27,7 @@
   </modules>
 
   <properties>
+    <picocli.version>4.7.7</picocli.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The modules that run on Android set this to false. -->

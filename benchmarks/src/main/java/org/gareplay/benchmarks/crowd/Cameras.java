@@ -1,6 +1,7 @@
 package org.gareplay.benchmarks.crowd;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,18 +36,19 @@ final class Cameras implements AutoCloseable {
   private final Map<Integer, String> namesByStreamId = new ConcurrentHashMap<>();
 
   /** Starts {@code cameraCount} cameras at evenly spread phases. */
-  Cameras(Deployment deployment, int cameraCount, Consumer<Event> history) throws IOException {
+  Cameras(CrowdVenue venue, Path spoolDirectory, int cameraCount, Consumer<Event> history)
+      throws IOException {
     this.history = history;
     for (int index = 0; index < cameraCount; index++) {
       int cameraId = index;
       String name = "camera-" + cameraId;
       PublisherClient publisher =
           PublisherClient.start(
-              deployment.venue,
-              deployment.keys,
+              venue.file,
+              venue.keys,
               name,
               FORMAT,
-              deployment.directory.resolve("spool-" + name),
+              spoolDirectory.resolve(name),
               manifest -> onAcknowledged(name, manifest));
       publishers.add(publisher);
       AtomicInteger chunkCount = new AtomicInteger();

@@ -7,38 +7,31 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.concurrent.EventExecutor;
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.server.transport.EventLoops;
-import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A process that runs the phones of some blocks until its standard input ends, and writes their
- * {@link Event}s to its standard output. Each input byte makes all phones ask for a cut. It needs
- * only {@code venue.json} and {@code keys} in its working directory, so it can run on any host.
- */
-public final class CrowdWorker {
-  static final int PHONES_PER_BLOCK = 100;
+/** Runs the phones of some blocks, and writes their {@link Event}s to a history. */
+final class CrowdWorker {
+  /** With two connections per phone, a process needs fewer than 20,000 file descriptors. */
+  static final int MAX_PHONE_COUNT = 8000;
+
+  private static final long SAMPLE_INTERVAL_US = 5_000_000;
 
   /** Each phone starts at a random time within this. */
   private static final long ARRIVAL_US = 10_000_000;
@@ -51,13 +44,13 @@ public final class CrowdWorker {
   /** The cumulative percentage of the audience, by the rank of the stream. */
   private static final List<Integer> AUDIENCE_PERCENTILES = List.of(70, 85, 95, 100);
 
-  private static final long NO_CLOCK_SAMPLE = Long.MIN_VALUE;
-
   final VenueMap venueMap;
-  private final KeyDirectory keys = new KeyDirectory(Path.of("keys"));
+  final MatchClockEstimator clock = new MatchClockEstimator();
+  private final RunOptions run;
+  private final @Nullable Long rushAtUs;
+  private final byte[] ticketSecret;
   private final List<InetSocketAddress> edgeAddresses;
   private final List<InetSocketAddress> fanAddresses;
-  private final List<Runnable> cutSchedulers = new ArrayList<>();
   private final SslContext tlsContext;
   private final SupplyVerifier verifier;
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
@@ -65,11 +58,14 @@ public final class CrowdWorker {
   /** The main thread runs these, so that decoding never delays a phone's timestamps. */
   private final Queue<Runnable> verifications = new ConcurrentLinkedQueue<>();
 
-  /** Match time minus local time: the highest lower bound from any time reply. */
-  private final AtomicLong clockOffsetUs = new AtomicLong(NO_CLOCK_SAMPLE);
-
-  private CrowdWorker() throws IOException {
-    VenueFile venue = VenueFile.readFile(Path.of("venue.json"));
+  /** {@code rushAtUs} is when the phones begin to ask for cuts, or null. */
+  CrowdWorker(CrowdVenue crowdVenue, RunOptions run, @Nullable Long rushAtUs) throws IOException {
+    this.run = run;
+    this.rushAtUs = rushAtUs;
+    // A phone cannot resume another phone's TLS session.
+    System.setProperty("io.netty.handler.ssl.openssl.sessionCacheClient", "false");
+    ticketSecret = crowdVenue.keys.readTicketSecret();
+    VenueFile venue = crowdVenue.file;
     venueMap = venue.toVenueMap();
     edgeAddresses =
         venue.edges().stream()
@@ -89,36 +85,37 @@ public final class CrowdWorker {
             // of 0.2.
             .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
             .build();
-    verifier = new SupplyVerifier(HexFormat.of().parseHex(keys.readPublicKeyHex()), events::add);
+    verifier =
+        new SupplyVerifier(
+            HexFormat.of().parseHex(crowdVenue.keys.readPublicKeyHex()), events::add);
   }
 
-  /** Arguments: the first block, the block after the last, and the number of threads. */
-  public static void main(String[] arguments) throws IOException, InterruptedException {
-    // A phone cannot resume another phone's TLS session.
-    System.setProperty("io.netty.handler.ssl.openssl.sessionCacheClient", "false");
-    CrowdWorker worker = new CrowdWorker();
-    EventLoopGroup loops = EventLoops.createPacedGroup("phones", Integer.parseInt(arguments[2]));
-    for (int block = Integer.parseInt(arguments[0]);
-        block < Integer.parseInt(arguments[1]);
-        block++) {
-      worker.startBlock(new BlockRadio(worker, block, loops.next()));
+  /** Returns at the end of the run. The caller must then end the process. */
+  void runBlocks(int firstBlock, int endBlock, int threadCount)
+      throws IOException, InterruptedException {
+    try (HistoryFile history = run.createHistory("phones-" + firstBlock)) {
+      EventLoopGroup loops = EventLoops.createPacedGroup("phones", threadCount);
+      for (int block = firstBlock; block < endBlock; block++) {
+        startBlock(new BlockRadio(this, block, loops.next()));
+      }
+      loops.forEach(this::sampleLag);
+      StripeSummariser summariser =
+          new StripeSummariser(firstBlock, endBlock, run.getStartUs(), history::writeEvent);
+      writeHistory(firstBlock, summariser);
+      summariser.endBlocks(run.getEndUs());
     }
-    loops.forEach(worker::sampleLag);
-    worker.writeHistory();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A failure ends the process.
-  private void startBlock(BlockRadio radio) throws IOException {
-    byte[] ticketSecret = keys.readTicketSecret();
+  private void startBlock(BlockRadio radio) {
     SplittableRandom random = new SplittableRandom(radio.block);
-    for (int seat = 0; seat < PHONES_PER_BLOCK; seat++) {
+    for (int seat = 0; seat < CrowdVenue.PHONES_PER_BLOCK; seat++) {
       int percentile = random.nextInt(100);
       int rank = (int) AUDIENCE_PERCENTILES.stream().filter(limit -> limit <= percentile).count();
       Ticket ticket =
-          Ticket.issueTicket(ticketSecret, PHONES_PER_BLOCK * radio.block + seat, radio.block);
+          Ticket.issueTicket(
+              ticketSecret, CrowdVenue.PHONES_PER_BLOCK * radio.block + seat, radio.block);
       LightPhone phone = new LightPhone(this, radio, ticket, rank);
-      radio.loop.schedule(
-          () -> runOrAbort(phone::start), random.nextLong(ARRIVAL_US), TimeUnit.MICROSECONDS);
+      scheduleTask(radio.loop, run.getStartUs() + random.nextLong(ARRIVAL_US), phone::start);
       InetSocketAddress fanAddress = fanAddresses.get(ticket.phoneId() % fanAddresses.size());
       Runnable cut =
           HttpCut.ENABLED
@@ -127,9 +124,15 @@ public final class CrowdWorker {
                       .sendRequest(radio.loop)
               : phone::requestCut;
       long cutDelayUs = random.nextLong(RUSH_US);
-      cutSchedulers.add(
-          () -> radio.loop.schedule(() -> runOrAbort(cut), cutDelayUs, TimeUnit.MICROSECONDS));
+      if (rushAtUs != null) {
+        scheduleTask(radio.loop, rushAtUs + cutDelayUs, cut);
+      }
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure ends the process.
+  private static void scheduleTask(EventLoop loop, long atUs, Runnable task) {
+    loop.schedule(() -> runOrAbort(task), atUs - ServerClock.getNowUs(), TimeUnit.MICROSECONDS);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the process.
@@ -146,33 +149,37 @@ public final class CrowdWorker {
         TimeUnit.MICROSECONDS);
   }
 
-  private void writeHistory() throws IOException, InterruptedException {
-    CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
-    Thread reader =
-        new Thread(
-            () -> {
-              try {
-                while (System.in.read() >= 0) {
-                  cutSchedulers.forEach(Runnable::run);
-                }
-                inputEnded.complete(true);
-              } catch (IOException e) {
-                abortProcess(e);
-              }
-            });
-    reader.start();
-    DataOutputStream output = new DataOutputStream(new BufferedOutputStream(System.out));
+  private void writeHistory(int firstBlock, StripeSummariser history) throws InterruptedException {
+    long sampleDueUs = run.getStartUs();
     for (boolean running = true; running; Thread.sleep(100)) {
-      running = !inputEnded.isDone();
+      long nowUs = ServerClock.getNowUs();
+      running = nowUs < run.getEndUs();
+      if (nowUs >= sampleDueUs) {
+        sampleDueUs += SAMPLE_INTERVAL_US;
+        recordSamples(firstBlock);
+      }
       for (int count = verifications.size(); count > 0; count--) {
         verifications.remove().run();
       }
-      verifier.verifySupplies(running ? ServerClock.getNowUs() : Long.MAX_VALUE);
+      verifier.verifySupplies(running ? nowUs : Long.MAX_VALUE);
       for (int count = events.size(); count > 0; count--) {
-        events.remove().writeTo(output);
+        history.addEvent(events.remove());
       }
-      output.flush();
     }
+  }
+
+  private void recordSamples(int firstBlock) {
+    long cpuTimeNs = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    recordEvent(Event.Kind.GENERATOR_CPU_TIME, firstBlock, 0, cpuTimeNs / 1000);
+    clock
+        .endInterval()
+        .ifPresent(
+            sample ->
+                recordEvent(
+                    Event.Kind.CLOCK_OFFSET,
+                    firstBlock,
+                    (int) sample.roundTripUs(),
+                    sample.offsetUs()));
   }
 
   /** Runs {@code task}, whose exception an event loop would otherwise swallow. */
@@ -207,16 +214,5 @@ public final class CrowdWorker {
     if (!stripe.symbols().isEmpty()) {
       verifications.add(() -> verifier.addStripe(nowUs, stripe));
     }
-  }
-
-  void addClockSample(long nowUs, DownlinkMessage.TimeReply reply) {
-    if (reply.feed() == FeedState.FRESH && reply.edgeTimeUs() - nowUs > clockOffsetUs.get()) {
-      clockOffsetUs.accumulateAndGet(reply.edgeTimeUs() - nowUs, Math::max);
-    }
-  }
-
-  long toMatchUs(long nowUs) {
-    long offsetUs = clockOffsetUs.get();
-    return offsetUs == NO_CLOCK_SAMPLE ? nowUs : nowUs + offsetUs;
   }
 }

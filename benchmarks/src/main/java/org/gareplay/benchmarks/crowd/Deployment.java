@@ -1,104 +1,48 @@
 package org.gareplay.benchmarks.crowd;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
 import org.gareplay.server.storage.Directories;
-import org.gareplay.server.transport.Json;
-import org.gareplay.server.transport.KeyDirectory;
-import org.gareplay.server.transport.KeyGenerator;
-import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The processes of a run, and their faults. Only this class knows on which host they run: all on
- * this one, whose network namespace must be private.
+ * The processes of a run on one host, whose network namespace must be private, and their faults.
  */
 final class Deployment implements AutoCloseable {
-  static final int ORIGIN_COUNT = 3;
-  static final int EDGES_PER_SECTOR = 2;
   private static final int TIMEOUT_S = 120;
   private static final int MIN_EDGE_CORE_COUNT = 4;
-  private static final int RING_COUNT = 5;
 
   /** A host name, unlike a loopback address, makes all connections use TLS. */
-  private static final String HOST = "localhost";
+  private static final List<String> HOSTS = List.of("localhost");
 
   /** An origin replica or an edge. {@code role} is its command. */
   record Server(String role, int id) {
     String getName() {
       return role + "-" + id;
     }
-
-    /** Each server runs in the group with this number, by which a firewall finds its sockets. */
-    int getPort() {
-      return (role.equals("origin") ? 7000 : 7100) + id;
-    }
   }
 
-  final Path directory = Files.createTempDirectory("gareplay-crowd");
-  final KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
-  final VenueFile venue;
-  private final String launcher;
-  private final HttpClient client;
+  final CrowdVenue venue;
+  private final Path binDirectory;
   private final Map<String, Process> processesByName = new ConcurrentSkipListMap<>();
 
-  /** {@code blocks} must be ordered by sector, and no sector may be larger than the first. */
-  Deployment(String launcher, List<VenueFile.Block> blocks) throws IOException {
-    this.launcher = Path.of(launcher).toAbsolutePath().toString();
-    int sectorCount = blocks.get(blocks.size() - 1).sector() + 1;
-    int blocksPerSector = (int) blocks.stream().filter(block -> block.sector() == 0).count();
+  /** {@code binDirectory} has the launchers {@code gareplay} and {@code crowd}. */
+  Deployment(Path binDirectory, List<VenueFile.Block> blocks) throws IOException {
+    this.binDirectory = binDirectory.toAbsolutePath();
     venue =
-        new VenueFile(
-            VenueFile.VERSION,
-            new VenueFile.Radio(40, 54, 15),
-            // 20 downloaders per block allow the maximum of five heads.
-            new VenueFile.Tower(EDGES_PER_SECTOR, 10 * blocksPerSector, 20 * blocksPerSector),
-            createNodes("origin", ORIGIN_COUNT),
-            createNodes("edge", EDGES_PER_SECTOR * sectorCount),
-            blocks);
-    venue.writeFile(directory.resolve("venue.json"));
-    KeyGenerator.generateKeys(keys.path(), List.of(HOST));
-    client = keys.createHttpClient();
+        CrowdVenue.createVenue(Files.createTempDirectory("gareplay-crowd"), blocks, HOSTS, HOSTS);
   }
 
-  private static List<VenueFile.Node> createNodes(String role, int count) {
-    return IntStream.range(0, count)
-        .map(id -> new Server(role, id).getPort())
-        .mapToObj(
-            port ->
-                new VenueFile.Node(
-                    HOST, port, port + 1000, role.equals("origin") ? port + 2000 : 0))
-        .toList();
-  }
-
-  /** Returns blocks of 6 by 7.5 m in rings. A small venue is an arc of a 40,000-seat bowl. */
-  static List<VenueFile.Block> createBowl(int blockCount, int blocksPerSector) {
-    double columnCount = Math.max(80, Math.ceil((double) blockCount / RING_COUNT));
-    List<VenueFile.Block> blocks = new ArrayList<>();
-    for (int block = 0; block < blockCount; block++) {
-      int column = block / RING_COUNT;
-      double angle = 2 * Math.PI * column / columnCount;
-      double radiusM = 6 * columnCount / (2 * Math.PI) + 7.5 * (block % RING_COUNT + 0.5);
-      blocks.add(
-          new VenueFile.Block(
-              radiusM * Math.cos(angle), radiusM * Math.sin(angle), block / blocksPerSector));
-    }
-    return blocks;
+  private VenueFile.Node getNode(Server server) {
+    return (server.role.equals("origin") ? venue.file.origins() : venue.file.edges())
+        .get(server.id);
   }
 
   /** Returns once all {@code servers} are healthy. */
@@ -107,57 +51,48 @@ final class Deployment implements AutoCloseable {
       startServer(server);
     }
     for (Server server : servers) {
-      VenueFile.Node node =
-          (server.role.equals("origin") ? venue.origins() : venue.edges()).get(server.id);
-      requireCondition(server.getName(), () -> fetchResource(node, "/healthz") != null);
+      requireCondition(
+          server.getName(), () -> venue.fetchResource(getNode(server), "/healthz") != null);
     }
   }
 
   void startServer(Server server) throws IOException {
-    String command = "setpriv --keep-groups --regid " + server.getPort();
+    // A firewall finds the server's sockets by their group, whose number is its port.
+    String command = "setpriv --keep-groups --regid " + getNode(server).port();
     ProcessBuilder builder = new ProcessBuilder(command.split(" ", -1));
-    builder.command().addAll(List.of(launcher, server.role, "--id", Integer.toString(server.id)));
+    builder.command().add(binDirectory.resolve("gareplay").toString());
+    builder.command().addAll(List.of(server.role, "--id", Integer.toString(server.id)));
     if (server.role.equals("origin")) {
       builder.command().addAll(List.of("--data", server.getName()));
     } else {
-      builder
-          .environment()
-          .merge("GAREPLAY_JAVA_OPTS", formatCoreOption(), (given, own) -> own + " " + given);
+      limitCoreCount(builder);
     }
     builder.environment().putIfAbsent("GAREPLAY_LOG_LEVEL", "error");
     startProcess(server.getName(), builder.redirectOutput(ProcessBuilder.Redirect.DISCARD));
   }
 
   /** Keeps each of many processes from sizing its thread pools as if it had the whole machine. */
-  private String formatCoreOption() {
+  private void limitCoreCount(ProcessBuilder builder) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    return "-XX:ActiveProcessorCount="
-        + Math.min(coreCount, Math.max(MIN_EDGE_CORE_COUNT, coreCount / venue.edges().size()));
+    int share = Math.max(MIN_EDGE_CORE_COUNT, coreCount / venue.file.edges().size());
+    builder
+        .environment()
+        .merge(
+            "GAREPLAY_JAVA_OPTS",
+            "-XX:ActiveProcessorCount=" + Math.min(coreCount, share),
+            (given, own) -> own + " " + given);
   }
 
-  /** Starts a {@link CrowdWorker} for the blocks from {@code firstBlock} until {@code endBlock}. */
-  Process startWorker(int firstBlock, int endBlock, int threadCount) throws IOException {
-    return startProcess(
-        "phones-" + firstBlock,
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseZGC",
-            "-Xmx2g",
-            formatCoreOption(),
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Dio.netty.leakDetection.level=disabled",
-            "-Dio.netty.machineId=00:00:00:00:00:01", // Loopback has no hardware address.
-            "-Dslf4j.internal.verbosity=ERROR",
-            "-cp",
-            System.getProperty("java.class.path"),
-            CrowdWorker.class.getName(),
-            Integer.toString(firstBlock),
-            Integer.toString(endBlock),
-            Integer.toString(threadCount)));
+  /** Starts a {@link CrowdCommand}, which ends by itself. */
+  Process startGenerator(String name, String arguments) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(binDirectory.resolve("crowd").toString());
+    builder.command().addAll(List.of(arguments.split(" ", -1)));
+    limitCoreCount(builder);
+    return startProcess(name, builder);
   }
 
   private Process startProcess(String name, ProcessBuilder builder) throws IOException {
-    builder.directory(directory.toFile()).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.directory(venue.directory.toFile()).redirectError(ProcessBuilder.Redirect.INHERIT);
     Process process = builder.start();
     processesByName.put(name, process);
     return process;
@@ -194,7 +129,7 @@ final class Deployment implements AutoCloseable {
           }
         }
         """
-            .replace("PORT", Integer.toString(server.getPort())));
+            .replace("PORT", Integer.toString(getNode(server).port())));
   }
 
   void healNetwork() throws IOException, InterruptedException {
@@ -217,56 +152,23 @@ final class Deployment implements AutoCloseable {
         .sum();
   }
 
-  /** Throws if a process has ended that no fault has killed. */
+  /** Throws if a process has failed that no fault has killed. */
   void checkProcesses() throws IOException {
     for (Map.Entry<String, Process> entry : processesByName.entrySet()) {
-      if (!entry.getValue().isAlive()) {
+      if (!entry.getValue().isAlive() && entry.getValue().exitValue() != 0) {
         throw new IOException(entry.getKey() + " exited with " + entry.getValue().exitValue());
       }
     }
   }
 
   void requireCondition(String description, Callable<Boolean> condition) throws Exception {
-    if (!waitUntil(condition)) {
-      throw new IOException("timeout of " + TIMEOUT_S + " s while waiting for " + description);
-    }
-  }
-
-  boolean waitUntil(Callable<Boolean> condition) throws Exception {
     long deadlineUs = ServerClock.getNowUs() + 1_000_000L * TIMEOUT_S;
     while (!condition.call()) {
       checkProcesses();
       if (ServerClock.getNowUs() > deadlineUs) {
-        return false;
+        throw new IOException("timeout of " + TIMEOUT_S + " s while waiting for " + description);
       }
       Thread.sleep(100);
-    }
-    return true;
-  }
-
-  OptionalInt findLeader() throws IOException, InterruptedException {
-    for (int id = 0; id < ORIGIN_COUNT; id++) {
-      byte[] status = fetchResource(venue.origins().get(id), "/api/v1/status");
-      if (status != null
-          && Json.MAPPER.readTree(status).at("/replica/role").asText().equals("LEADER")) {
-        return OptionalInt.of(id);
-      }
-    }
-    return OptionalInt.empty();
-  }
-
-  /** Returns null unless {@code node} answers with status 200. */
-  byte @Nullable [] fetchResource(VenueFile.Node node, String path) throws InterruptedException {
-    try {
-      HttpRequest request =
-          HttpRequest.newBuilder(node.getHttpAddress().toHttpUri().resolve(path))
-              .header("Authorization", "Bearer " + keys.readToken(Role.ADMIN))
-              .timeout(Duration.ofSeconds(10))
-              .build();
-      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      return response.statusCode() == 200 ? response.body() : null;
-    } catch (IOException e) {
-      return null;
     }
   }
 
@@ -274,6 +176,6 @@ final class Deployment implements AutoCloseable {
   public void close() throws IOException {
     processesByName.values().forEach(Process::destroyForcibly);
     processesByName.values().forEach(process -> process.onExit().join());
-    Directories.deleteRecursively(directory);
+    Directories.deleteRecursively(venue.directory);
   }
 }

@@ -27,6 +27,15 @@ record Event(long timeUs, Event.Kind kind, int subjectId, int number, long value
     TERM_ENDED,
     /** Block {@code subjectId} got a generation's first symbols {@code value} us after signing. */
     FIRST_STRIPE,
+    /**
+     * Replaces {@code number} first stripes of one second, with a delay of at most {@code value}
+     * us.
+     */
+    STRIPE_DELAYS,
+    /** Block {@code subjectId} had no first stripe in the preceding {@code value} us. */
+    STRIPE_GAP,
+    /** The generator of block {@code subjectId} ended, with a complete history. */
+    BLOCK_ENDED,
     /** {@code number} symbols of generation {@code value} agree with its signed hash. */
     CORRECT_SYMBOLS,
     /** {@code number} symbols of generation {@code value} contradict its signed hash. */
@@ -52,7 +61,26 @@ record Event(long timeUs, Event.Kind kind, int subjectId, int number, long value
     /** The origin acknowledged segment {@code number} of stream {@code subjectId}. */
     ACKNOWLEDGED,
     /** After the run, the origin served segment {@code number} of stream {@code subjectId}. */
-    DOWNLOADED
+    DOWNLOADED,
+    /** The cameras ended, with a complete history; {@code number} of them had failed. */
+    CAMERAS_ENDED,
+    /** A generator was told that the run starts now, and lasts {@code number} seconds. */
+    SCHEDULED,
+    /** Origin replica {@code subjectId} had used {@code value} us of CPU time. */
+    ORIGIN_CPU_TIME,
+    /** Edge {@code subjectId} had used {@code value} us of CPU time. */
+    EDGE_CPU_TIME,
+    /**
+     * The generator whose first block is {@code subjectId} had used {@code value} us of CPU time.
+     */
+    GENERATOR_CPU_TIME,
+    /** Replica {@code subjectId} was the leader. */
+    LEADER,
+    /**
+     * For the generator whose first block is {@code subjectId}, match time was {@code value} us
+     * ahead of its wall clock, or up to {@code number} us more.
+     */
+    CLOCK_OFFSET
   }
 
   private static final Kind[] KINDS = Kind.values();

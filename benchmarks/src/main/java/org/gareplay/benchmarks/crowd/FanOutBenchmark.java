@@ -2,6 +2,7 @@ package org.gareplay.benchmarks.crowd;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,18 +34,19 @@ public final class FanOutBenchmark {
 
   private FanOutBenchmark(Deployment deployment) {
     this.deployment = deployment;
-    edgeCount = deployment.venue.edges().size();
+    edgeCount = deployment.venue.file.edges().size();
   }
 
-  /** Arguments: the servers' launcher, and the number of edges. */
+  /** Arguments: the directory of the launchers, and the number of edges. */
   public static void main(String[] arguments) throws Exception {
     int edgeCount = Integer.parseInt(arguments[1]);
-    if (edgeCount <= 0 || edgeCount % Deployment.EDGES_PER_SECTOR != 0) {
+    if (edgeCount <= 0 || edgeCount % CrowdVenue.EDGES_PER_SECTOR != 0) {
       throw new IllegalArgumentException("edge count must be positive and even, got " + edgeCount);
     }
     FanOutBenchmark benchmark;
     try (Deployment deployment =
-        new Deployment(arguments[0], createSectors(edgeCount / Deployment.EDGES_PER_SECTOR))) {
+        new Deployment(
+            Path.of(arguments[0]), createSectors(edgeCount / CrowdVenue.EDGES_PER_SECTOR))) {
       benchmark = new FanOutBenchmark(deployment);
       benchmark.runBenchmark();
     }
@@ -70,11 +72,13 @@ public final class FanOutBenchmark {
         "%d cameras and %d edges; origins and generator share %d cores%n",
         CAMERA_COUNT, edgeCount, coreCount);
     deployment.startServers(
-        IntStream.range(0, Deployment.ORIGIN_COUNT)
+        IntStream.range(0, CrowdVenue.ORIGIN_COUNT)
             .mapToObj(id -> new Server("origin", id))
             .toList());
     Period steady;
-    try (Cameras cameras = new Cameras(deployment, CAMERA_COUNT, shared.history::add)) {
+    try (Cameras cameras =
+        new Cameras(
+            deployment.venue, deployment.venue.directory, CAMERA_COUNT, shared.history::add)) {
       deployment.requireCondition(
           "the cameras", () -> cameras.getNamesByStreamId().size() == CAMERA_COUNT);
       startEdges(EventLoops.createGroup("edges", Math.max(2, coreCount / 2)));

@@ -104,7 +104,7 @@ final class HeadDuty {
 
   void onStripe(Stripe stripe) {
     if (head && stripe.live()) {
-      long matchUs = worker.toMatchUs(timer.getNowUs());
+      long matchUs = worker.clock.toMatchUs(timer.getNowUs());
       sentFrameCount += stripe.quota();
       sentCountsByEpoch.merge(DeliveryReport.getEpoch(matchUs), stripe.quota(), Integer::sum);
       stripedAtUs = stripe.symbols().isEmpty() ? stripedAtUs : stripe.edgeTimeUs();
@@ -117,7 +117,7 @@ final class HeadDuty {
       return;
     }
     long nowUs = timer.getNowUs();
-    long matchUs = worker.toMatchUs(nowUs);
+    long matchUs = worker.clock.toMatchUs(nowUs);
     heartbeatDueUs = nowUs + (head ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US);
     timer.scheduleTimer(heartbeatDueUs);
     int holdMs = Times.toUint16Ms(nowUs - replyAtUs);

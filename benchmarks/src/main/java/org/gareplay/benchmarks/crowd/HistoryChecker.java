@@ -1,14 +1,17 @@
 package org.gareplay.benchmarks.crowd;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gareplay.benchmarks.crowd.Event.Kind;
@@ -98,24 +101,100 @@ final class HistoryChecker {
 
   /** Returns the longest time for which a block has had no new generation, during the period. */
   double getLongestGapMs(Period period) {
-    long[] stripedAtUs = new long[blockCount];
-    Arrays.fill(stripedAtUs, period.startUs);
-    long gapUs = 0;
-    for (Event stripe : eventsByKind.getOrDefault(Kind.FIRST_STRIPE, List.of())) {
-      if (period.containsEvent(stripe)) {
-        gapUs = Math.max(gapUs, stripe.timeUs() - stripedAtUs[stripe.subjectId()]);
-      }
-      if (stripe.timeUs() < period.endUs) {
-        stripedAtUs[stripe.subjectId()] = stripe.timeUs();
+    if (countIncompleteBlocks() > 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return streamEvents(Kind.STRIPE_GAP)
+            .filter(gap -> gap.timeUs() >= period.startUs)
+            .mapToLong(gap -> gap.value() - Math.max(0, gap.timeUs() - period.endUs))
+            .reduce(StripeSummariser.MIN_GAP_US, Math::max)
+        / 1e3;
+  }
+
+  /** Counts the blocks that have no complete history, or more than one. */
+  long countIncompleteBlocks() {
+    Map<Integer, Long> countsByBlock =
+        streamEvents(Kind.BLOCK_ENDED)
+            .collect(Collectors.groupingBy(Event::subjectId, Collectors.counting()));
+    return IntStream.range(0, blockCount)
+        .filter(block -> countsByBlock.getOrDefault(block, 0L) != 1)
+        .count();
+  }
+
+  /** Counts all cameras as failed unless their history is complete. */
+  long countFailedCameras() {
+    return streamEvents(Kind.CAMERAS_ENDED)
+        .mapToLong(Event::number)
+        .findFirst()
+        .orElse(CameraWorker.CAMERA_COUNT);
+  }
+
+  /** Returns the run, and throws unless the histories are those of exactly one. */
+  Period getRun() {
+    List<Period> runs =
+        streamEvents(Kind.SCHEDULED)
+            .map(run -> new Period("run", run.timeUs(), run.timeUs() + 1_000_000L * run.number()))
+            .distinct()
+            .toList();
+    if (runs.size() != 1) {
+      throw new IllegalArgumentException("expected the histories of one run, got " + runs);
+    }
+    return runs.get(0);
+  }
+
+  /** Returns the time from the first request for a cut until the last request or answer. */
+  Optional<Period> findRush() {
+    LongSummaryStatistics timesUs =
+        Stream.concat(streamEvents(Kind.CUT_REQUESTED), streamEvents(Kind.CUT_ANSWERED))
+            .mapToLong(Event::timeUs)
+            .summaryStatistics();
+    return timesUs.getCount() == 0
+        ? Optional.empty()
+        : Optional.of(new Period("rush", timesUs.getMin(), timesUs.getMax() + 1));
+  }
+
+  /**
+   * Returns the cores that each process used, between its first and last sample of {@code kind} in
+   * the period. It omits a process with fewer than two, or one that restarted.
+   */
+  List<Double> listCoreCounts(Kind kind, Period period) {
+    List<Double> coreCounts = new ArrayList<>();
+    for (List<Event> samples :
+        streamEvents(kind, period).collect(Collectors.groupingBy(Event::subjectId)).values()) {
+      Event first = samples.get(0);
+      Event last = samples.get(samples.size() - 1);
+      if (last.value() > first.value()) {
+        coreCounts.add((double) (last.value() - first.value()) / (last.timeUs() - first.timeUs()));
       }
     }
-    return Math.max(gapUs, period.endUs - Arrays.stream(stripedAtUs).min().orElseThrow()) / 1e3;
+    return coreCounts;
+  }
+
+  /** Returns the ids of the successive leaders. */
+  List<Integer> listLeaderIds(Period period) {
+    return streamEvents(Kind.LEADER, period).map(Event::subjectId).distinct().toList();
+  }
+
+  /** Returns by how much the generators' wall clocks differ, which shifts the periods' limits. */
+  double getClockSpreadMs(Period period) {
+    LongSummaryStatistics offsetsUs =
+        streamEvents(Kind.CLOCK_OFFSET, period).mapToLong(Event::value).summaryStatistics();
+    return offsetsUs.getCount() == 0
+        ? Double.POSITIVE_INFINITY
+        : (offsetsUs.getMax() - offsetsUs.getMin()) / 1e3;
+  }
+
+  /** Returns by how much {@link #getStripeDelayMs} may be too low, against the edges' clocks. */
+  double getDelayErrorMs(Period period) {
+    return computeQuantileMs(streamEvents(Kind.CLOCK_OFFSET, period).mapToLong(Event::number), 1);
   }
 
   /** Returns a quantile of the time from the origin's signature to a block's first symbols. */
   double getStripeDelayMs(Period period, double quantile) {
     return computeQuantileMs(
-        streamEvents(Kind.FIRST_STRIPE, period).mapToLong(Event::value), quantile);
+        streamEvents(Kind.STRIPE_DELAYS, period)
+            .flatMapToLong(delays -> LongStream.generate(delays::value).limit(delays.number())),
+        quantile);
   }
 
   /** Returns a quantile of the time from a segment's capture to its acknowledgement. */

@@ -75,8 +75,8 @@ final class LightEdge implements EdgeHost {
       throws IOException {
     this.edgeId = edgeId;
     this.shared = shared;
-    ticketSecret = deployment.keys.readTicketSecret();
-    VenueMap venue = deployment.venue.toVenueMap();
+    ticketSecret = deployment.venue.keys.readTicketSecret();
+    VenueMap venue = deployment.venue.file.toVenueMap();
     sector = edgeId / venue.edgesPerSector();
     int firstBlock = 0;
     while (venue.getEdgeId(firstBlock, 0) != edgeId) {
@@ -88,12 +88,12 @@ final class LightEdge implements EdgeHost {
             edgeId,
             venue,
             HexFormat.of().formatHex(ticketSecret),
-            deployment.venue.toCapacity(),
+            deployment.venue.file.toCapacity(),
             edgeId);
     feed =
         new OriginFeed(
             edgeId,
-            Deployment.ORIGIN_COUNT,
+            CrowdVenue.ORIGIN_COUNT,
             (replicaId, message) -> origins.get(replicaId).sendMessage(message),
             () -> new Edge(config, this, new RlncContentEngine()));
     timer = new NodeTimer(loop, feed::getNextTimerUs, feed::onTimer);
@@ -104,13 +104,13 @@ final class LightEdge implements EdgeHost {
   static void startEdge(Deployment deployment, int edgeId, EventLoop loop, SharedState shared)
       throws IOException {
     LightEdge edge = new LightEdge(deployment, edgeId, loop, shared);
-    for (int index = 0; index < Deployment.ORIGIN_COUNT; index++) {
+    for (int index = 0; index < CrowdVenue.ORIGIN_COUNT; index++) {
       int replicaId = index;
       edge.origins.add(
           MessageClient.connect(
               loop,
-              deployment.venue.origins().get(replicaId).getMessageAddress(),
-              deployment.keys,
+              deployment.venue.file.origins().get(replicaId).getMessageAddress(),
+              deployment.venue.keys,
               Role.EDGE,
               bytes -> CrowdWorker.runOrAbort(() -> edge.onOriginMessage(replicaId, bytes))));
     }

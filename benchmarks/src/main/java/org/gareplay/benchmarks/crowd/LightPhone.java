@@ -132,7 +132,7 @@ final class LightPhone implements PhoneHost {
     if (timer.pollDeadline(deliveryDueUs)) {
       deliveryDueUs = nowUs + DELIVERY_INTERVAL_US - (nowUs - deliveryDueUs) % DELIVERY_INTERVAL_US;
       timer.scheduleTimer(deliveryDueUs);
-      int epoch = UplinkMessage.DeliveryReport.getEpoch(worker.toMatchUs(nowUs)) - 1;
+      int epoch = UplinkMessage.DeliveryReport.getEpoch(worker.clock.toMatchUs(nowUs)) - 1;
       if (radio.isAudible(epoch)) {
         selector.sendMessage(radio.createDeliveryReport(epoch, deliveryRatio));
       }
@@ -194,7 +194,7 @@ final class LightPhone implements PhoneHost {
 
   private void onSelectedMessage(int edgeId, DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      worker.addClockSample(timer.getNowUs(), reply);
+      worker.clock.addReply(timer.getNowUs(), reply);
       if (duty != null) {
         duty.onTimeReply(reply);
       }

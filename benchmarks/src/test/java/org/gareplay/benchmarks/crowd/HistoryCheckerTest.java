@@ -1,8 +1,10 @@
 package org.gareplay.benchmarks.crowd;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.gareplay.benchmarks.crowd.Event.Kind;
 import org.gareplay.benchmarks.crowd.HistoryChecker.Period;
@@ -37,7 +39,11 @@ class HistoryCheckerTest {
   }
 
   private HistoryChecker createChecker() {
-    return new HistoryChecker(history, 2, 2);
+    List<Event> summary = new ArrayList<>();
+    StripeSummariser summariser = new StripeSummariser(0, 2, PERIOD.startUs(), summary::add);
+    history.stream().sorted(Comparator.comparingLong(Event::timeUs)).forEach(summariser::addEvent);
+    summariser.endBlocks(PERIOD.endUs());
+    return new HistoryChecker(summary, 2, 2);
   }
 
   @Test
@@ -85,6 +91,30 @@ class HistoryCheckerTest {
   void findsBlockWithoutAnyStripe() {
     removeStripes(0, 3000);
     assertThat(createChecker().getLongestGapMs(PERIOD)).isEqualTo(2000);
+  }
+
+  @Test
+  void findsMissingHistories() {
+    HistoryChecker checker = new HistoryChecker(history, 2, 2);
+    assertThat(checker.countIncompleteBlocks()).isEqualTo(2);
+    assertThat(checker.getLongestGapMs(PERIOD)).isInfinite();
+    assertThat(checker.countFailedCameras()).isPositive();
+  }
+
+  @Test
+  void refusesHistoriesOfTwoRuns() {
+    addEvent(0, Kind.SCHEDULED, 0, 80, 0);
+    addEvent(1000, Kind.SCHEDULED, 0, 80, 0);
+    assertThatIllegalArgumentException().isThrownBy(createChecker()::getRun);
+  }
+
+  @Test
+  void measuresCoresOfEachProcessWithinThePeriod() {
+    addEvent(500, Kind.EDGE_CPU_TIME, 0, 0, 0);
+    addEvent(1000, Kind.EDGE_CPU_TIME, 0, 0, 4_000_000);
+    addEvent(2000, Kind.EDGE_CPU_TIME, 0, 0, 5_500_000);
+    addEvent(2000, Kind.EDGE_CPU_TIME, 1, 0, 1_000_000);
+    assertThat(createChecker().listCoreCounts(Kind.EDGE_CPU_TIME, PERIOD)).containsExactly(1.5);
   }
 
   private void removeStripes(long startMs, long endMs) {
