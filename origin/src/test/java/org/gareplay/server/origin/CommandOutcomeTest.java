@@ -2,6 +2,9 @@ package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
@@ -9,6 +12,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult.Status;
+import org.gareplay.server.origin.entry.Upload;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,9 +97,49 @@ class CommandOutcomeTest {
 
     for (int number = 0; number < 5; number++) {
       Command store =
-          new Command.StoreSegment(new SegmentId(7, number), false, StreamFormat.BASIC, chunk);
+          new Command.StoreSegments(
+              new SegmentId(7, number), false, StreamFormat.BASIC, List.of(chunk));
       assertThat(cluster.executeCommand(followerId, store).status()).isEqualTo(Status.OK);
     }
+  }
+
+  @Test
+  void shouldStoreSeveralSegmentsOfAnUploadInTheTimeOfOne() {
+    cluster.capturing = false;
+    long singleMs = measureUploadMs(7, 1);
+
+    assertThat(measureUploadMs(8, 20)).isLessThanOrEqualTo(2 * singleMs);
+    assertThat(cluster.getOrigin(followerId).getMatch().getSegmentCount(8)).isEqualTo(20);
+  }
+
+  @Test
+  void shouldStoreOnlyTheRestOfAPartlyCommittedBatch() {
+    CaptureChunk chunk = new CaptureChunk(Layers.createChunk(new byte[5000], 1000, 2000, true));
+    List<Status> statuses = new ArrayList<>();
+    for (int count : List.of(2, 5, 5)) {
+      Command store =
+          new Command.StoreSegments(
+              new SegmentId(7, 0), false, StreamFormat.BASIC, Collections.nCopies(count, chunk));
+      statuses.add(cluster.executeCommand(followerId, store).status());
+    }
+
+    assertThat(statuses).containsExactly(Status.OK, Status.OK, Status.CONFLICT);
+    assertThat(cluster.getOrigin(followerId).getMatch().getSegmentCount(7)).isEqualTo(5);
+  }
+
+  private long measureUploadMs(int streamId, int segmentCount) {
+    CaptureChunk chunk = new CaptureChunk(Layers.createChunk(new byte[5000], 1000, 2000, true));
+    long startMs = cluster.getMatchTimeMs();
+    new Upload(
+            "upload-" + streamId,
+            "Goal",
+            Clip.OPERATOR,
+            Clip.State.PUBLISHED,
+            StreamFormat.BASIC,
+            Collections.nCopies(segmentCount, chunk))
+        .createCommands(streamId, 0)
+        .forEachRemaining(command -> cluster.executeCommand(followerId, command).requireOk());
+    return cluster.getMatchTimeMs() - startMs;
   }
 
   private Clip getClip(String name) {

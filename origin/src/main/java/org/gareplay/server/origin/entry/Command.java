@@ -37,11 +37,11 @@ public sealed interface Command {
       case 2 ->
           new CutRecentClip(in.readString(), in.readString(), in.readString(), in.readInt32());
       case 3 ->
-          new StoreSegment(
+          new StoreSegments(
               SegmentId.readFrom(in),
               in.readBoolean(),
               StreamFormats.readFormat(in),
-              OriginMessage.readChunk(in));
+              in.readList(StoreSegments.MAX_SEGMENT_COUNT, OriginMessage::readChunk));
       case 4 -> new AddClip(Clip.readFrom(in));
       case 5 -> new ModerateClip(in.readString(), in.readBoolean());
       case 6 ->
@@ -359,12 +359,15 @@ public sealed interface Command {
     }
   }
 
-  /** Stores one whole segment of an upload. */
-  record StoreSegment(SegmentId segment, boolean last, StreamFormat format, CaptureChunk chunk)
+  /** Stores consecutive segments of an upload. {@code last} is whether they end it. */
+  record StoreSegments(
+      SegmentId first, boolean last, StreamFormat format, List<CaptureChunk> chunks)
       implements Command {
-    public StoreSegment {
-      if (!chunk.isEndOfSegment()) {
-        throw new IllegalArgumentException("chunk of " + segment + " is not a whole segment");
+    public static final int MAX_SEGMENT_COUNT = 32;
+
+    public StoreSegments {
+      if (chunks.isEmpty() || !chunks.stream().allMatch(CaptureChunk::isEndOfSegment)) {
+        throw new IllegalArgumentException("the chunks from " + first + " are not whole segments");
       }
     }
 
@@ -375,8 +378,8 @@ public sealed interface Command {
 
     @Override
     public void writeTo(WireWriter writer) {
-      segment.writeTo(writer.writeInt8(3)).writeBoolean(last);
-      OriginMessage.writeChunk(StreamFormats.writeFormat(writer, format), chunk);
+      first.writeTo(writer.writeInt8(3)).writeBoolean(last);
+      StreamFormats.writeFormat(writer, format).writeList(chunks, OriginMessage::writeChunk);
     }
   }
 

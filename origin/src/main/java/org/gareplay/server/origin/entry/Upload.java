@@ -1,8 +1,9 @@
 package org.gareplay.server.origin.entry;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
@@ -19,6 +20,9 @@ public record Upload(
     Clip.State state,
     StreamFormat format,
     List<CaptureChunk> segments) {
+  /** Live video may wait for one batch, as for one piece of a recording. */
+  private static final int BATCH_BYTES = RecordingChange.AddPiece.MAX_BYTES;
+
   public Upload {
     Names.checkClipName(name);
     Names.checkTitle(title);
@@ -40,16 +44,39 @@ public record Upload(
     Clip.Content content =
         new Clip.Content(streamId, format, List.of(new ClipEntry.Run(0, count)), durationMs);
     Clip clip = new Clip(name, title, Clip.Kind.UPLOAD, state, phoneId, createdAtMs, content);
-    return IntStream.rangeClosed(0, count)
-        .<Command>mapToObj(
-            number ->
-                number == count
-                    ? new Command.AddClip(clip)
-                    : new Command.StoreSegment(
-                        new SegmentId(streamId, number),
-                        number == count - 1,
-                        format,
-                        segments.get(number)))
-        .iterator();
+    return new Iterator<>() {
+      private int nextNumber;
+
+      @Override
+      public boolean hasNext() {
+        return nextNumber <= count;
+      }
+
+      @Override
+      public Command next() {
+        if (nextNumber >= count) {
+          Objects.checkIndex(nextNumber++, count + 1);
+          return new Command.AddClip(clip);
+        }
+        SegmentId first = new SegmentId(streamId, nextNumber);
+        List<CaptureChunk> batch = readBatch(nextNumber);
+        nextNumber += batch.size();
+        return new Command.StoreSegments(first, nextNumber == count, format, batch);
+      }
+    };
+  }
+
+  /** The segments of one command share its syncs and round trips. */
+  private List<CaptureChunk> readBatch(int firstNumber) {
+    List<CaptureChunk> batch = new ArrayList<>();
+    int endNumber =
+        Math.min(segments.size(), firstNumber + Command.StoreSegments.MAX_SEGMENT_COUNT);
+    long byteCount = 0;
+    for (int number = firstNumber; number < endNumber && byteCount < BATCH_BYTES; number++) {
+      CaptureChunk segment = segments.get(number);
+      batch.add(segment);
+      byteCount += segment.getByteCount();
+    }
+    return batch;
   }
 }

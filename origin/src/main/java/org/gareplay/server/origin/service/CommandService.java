@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.WireReader;
@@ -263,9 +264,9 @@ public final class CommandService {
     if (actor != null) {
       accounts.checkActor(actor);
     }
-    if (command instanceof Command.StoreSegment store) {
+    if (command instanceof Command.StoreSegments store) {
       checkSpace(/* withBlob= */ true);
-      storeSegment(requestId, store);
+      storeSegments(requestId, store);
       return null;
     }
     if (command instanceof Command.ChangeRecording recording) {
@@ -328,40 +329,52 @@ public final class CommandService {
     entries.proposeChange(change, null);
   }
 
-  private void storeSegment(long requestId, Command.StoreSegment command) {
-    SegmentId segment = command.segment();
-    if (state.isPublic(segment.streamId())
-        || segment.number() != state.getSegmentCount(segment.streamId())) {
-      throw new CommandException(
-          Status.CONFLICT, segment + " is not the next segment of an upload");
+  /** Proposes one entry per segment. Only the last completes the request. */
+  private void storeSegments(long requestId, Command.StoreSegments command) {
+    SegmentId first = command.first();
+    // An earlier leader may have committed the first segments of this request.
+    int storedCount = state.getSegmentCount(first.streamId()) - first.number();
+    if (state.isPublic(first.streamId())
+        || storedCount < 0
+        || storedCount >= command.chunks().size()) {
+      throw new CommandException(Status.CONFLICT, first + " is not the next segment of an upload");
     }
+    List<SegmentBuilder.Result> results =
+        IntStream.range(storedCount, command.chunks().size())
+            .mapToObj(index -> buildSegment(command, index))
+            .toList();
+    committingRequestId = requestId;
+    for (int index = 0; index < results.size(); index++) {
+      SegmentBuilder.Result result = results.get(index);
+      long changeId = index == results.size() - 1 ? requestId : drawMaintenanceId();
+      result.replicateContents(
+          log, blob -> entries.proposeChange(new Change(changeId, result.segment()), blob));
+    }
+  }
+
+  private SegmentBuilder.Result buildSegment(Command.StoreSegments command, int index) {
     long nowMs = time.getNowMs();
     StreamFormat format = command.format();
-    SegmentSlot slot =
-        new SegmentSlot(segment.number(), segment.number() - 1, 0, format.segmentMs());
+    int number = command.first().number() + index;
     SegmentBuilder builder =
         new SegmentBuilder(
-            segment.streamId(),
-            slot,
+            command.first().streamId(),
+            new SegmentSlot(number, number - 1, 0, format.segmentMs()),
             format,
             config.generationTargetBytes(),
             state.getAccess().getActiveKey(nowMs),
             context.getRandom());
     try {
-      builder.addChunk(command.chunk(), (generation, content) -> {});
+      builder.addChunk(command.chunks().get(index), (generation, content) -> {});
     } catch (IllegalArgumentException e) {
       throw new CommandException(Status.INVALID, String.valueOf(e.getMessage()));
     }
-    committingRequestId = requestId;
-    SegmentBuilder.Result result =
-        builder.finishSegment(
-            nowMs,
-            CaptureTime.createExact(nowMs),
-            /* live= */ false,
-            command.last(),
-            /* publisherId= */ 0);
-    result.replicateContents(
-        log, blob -> entries.proposeChange(new Change(requestId, result.segment()), blob));
+    return builder.finishSegment(
+        nowMs,
+        CaptureTime.createExact(nowMs),
+        /* live= */ false,
+        command.last() && index == command.chunks().size() - 1,
+        /* publisherId= */ 0);
   }
 
   private void sendReply(int replicaId, CommandRequest.Reply reply) {
