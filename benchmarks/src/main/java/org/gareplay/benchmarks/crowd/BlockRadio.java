@@ -120,7 +120,8 @@ final class BlockRadio {
     long signedAtMs = signingTimesMs.getOrDefault(stripe.generationId(), 0L);
     if (signedAtMs > 0 && !stripe.symbols().isEmpty()) {
       signingTimesMs.put(stripe.generationId(), -signedAtMs);
-      worker.recordEvent(Event.Kind.FIRST_STRIPE, block, 0, matchUs - 1000 * signedAtMs);
+      worker.recordEvent(
+          Event.Kind.FIRST_STRIPE, block, stripe.optional() ? 1 : 0, matchUs - 1000 * signedAtMs);
     }
   }
 

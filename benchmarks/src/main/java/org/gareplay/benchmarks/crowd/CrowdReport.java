@@ -101,7 +101,7 @@ final class CrowdReport {
         "heads per block", (double) checker.countHeads(steady.endUs()) / venue.blocks().size());
     report.printFigure("spread of the generators' clocks, ms", checker.getClockSpreadMs(steady));
     report.printFigure("publication lag p99, ms", checker.getPublicationLagMs(steady, 0.99));
-    report.printFigure("the next two may be too low by, ms", checker.getDelayErrorMs(steady));
+    report.printFigure("the next three may be too low by, ms", checker.getDelayErrorMs(steady));
     report.printFigure("origin to first stripe p50, ms", checker.getStripeDelayMs(steady, 0.5));
     double delayMs = checker.getStripeDelayMs(steady, 0.99);
     if (limitingDelay) {
@@ -109,6 +109,8 @@ final class CrowdReport {
     } else {
       report.printFigure("origin to first stripe p99, ms", delayMs);
     }
+    report.printFigure(
+        "the same without optional stripes, ms", checker.getNeededStripeDelayMs(steady, 0.99));
   }
 
   private List<Double> printCores(String role, Kind kind, Period period) {

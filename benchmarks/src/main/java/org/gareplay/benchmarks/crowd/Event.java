@@ -25,11 +25,14 @@ record Event(long timeUs, Event.Kind kind, int subjectId, int number, long value
     TERM_STARTED,
     /** Phone {@code subjectId} ceased to be a head. */
     TERM_ENDED,
-    /** Block {@code subjectId} got a generation's first symbols {@code value} us after signing. */
+    /**
+     * Block {@code subjectId} got a generation's first symbols {@code value} us after signing.
+     * {@code number} is 1 if they were optional ones, which wait for free airtime.
+     */
     FIRST_STRIPE,
     /**
      * Replaces {@code number} first stripes of one second, with a delay of at most {@code value}
-     * us.
+     * us. {@code subjectId} is 1 for optional ones.
      */
     STRIPE_DELAYS,
     /** Block {@code subjectId} had no first stripe in the preceding {@code value} us. */

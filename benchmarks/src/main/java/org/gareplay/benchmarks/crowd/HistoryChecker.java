@@ -191,10 +191,19 @@ final class HistoryChecker {
 
   /** Returns a quantile of the time from the origin's signature to a block's first symbols. */
   double getStripeDelayMs(Period period, double quantile) {
+    return computeQuantileMs(expandDelays(streamEvents(Kind.STRIPE_DELAYS, period)), quantile);
+  }
+
+  /** Like {@link #getStripeDelayMs}, without the symbols that an edge delays on purpose. */
+  double getNeededStripeDelayMs(Period period, double quantile) {
     return computeQuantileMs(
-        streamEvents(Kind.STRIPE_DELAYS, period)
-            .flatMapToLong(delays -> LongStream.generate(delays::value).limit(delays.number())),
+        expandDelays(streamEvents(Kind.STRIPE_DELAYS, period).filter(e -> e.subjectId() == 0)),
         quantile);
+  }
+
+  private static LongStream expandDelays(Stream<Event> buckets) {
+    return buckets.flatMapToLong(
+        bucket -> LongStream.generate(bucket::value).limit(bucket.number()));
   }
 
   /** Returns a quantile of the time from a segment's capture to its acknowledgement. */

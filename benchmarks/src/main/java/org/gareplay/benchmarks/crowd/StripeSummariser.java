@@ -16,10 +16,12 @@ final class StripeSummariser {
 
   private static final long SECOND_US = 1_000_000;
 
+  private record Bucket(int optionalFlag, long delayUs) {}
+
   private final int firstBlock;
   private final long[] stripedAtUs;
   private final Consumer<Event> output;
-  private final Map<Long, Integer> countsByDelayUs = new HashMap<>();
+  private final Map<Bucket, Integer> countsByBucket = new HashMap<>();
   private long secondStartUs;
 
   StripeSummariser(int firstBlock, int endBlock, long startUs, Consumer<Event> output) {
@@ -40,7 +42,10 @@ final class StripeSummariser {
       secondStartUs = event.timeUs() - event.timeUs() % SECOND_US;
     }
     long stepUs = event.value() < 50_000 ? 250 : 5000;
-    countsByDelayUs.merge(-Math.floorDiv(-event.value(), stepUs) * stepUs, 1, Integer::sum);
+    countsByBucket.merge(
+        new Bucket(event.number(), -Math.floorDiv(-event.value(), stepUs) * stepUs),
+        1,
+        Integer::sum);
     endGap(event.subjectId(), event.timeUs());
   }
 
@@ -61,9 +66,15 @@ final class StripeSummariser {
   }
 
   private void flushDelays() {
-    countsByDelayUs.forEach(
-        (delayUs, count) ->
-            output.accept(new Event(secondStartUs, Kind.STRIPE_DELAYS, 0, count, delayUs)));
-    countsByDelayUs.clear();
+    countsByBucket.forEach(
+        (bucket, count) ->
+            output.accept(
+                new Event(
+                    secondStartUs,
+                    Kind.STRIPE_DELAYS,
+                    bucket.optionalFlag,
+                    count,
+                    bucket.delayUs)));
+    countsByBucket.clear();
   }
 }

@@ -143,6 +143,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void separatesLateOptionalStripe() {
+    addEvent(2000, Kind.FIRST_STRIPE, 0, 1, 90_000);
+    assertThat(createChecker().getStripeDelayMs(PERIOD, 0.99)).isEqualTo(90);
+    assertThat(createChecker().getNeededStripeDelayMs(PERIOD, 0.99)).isEqualTo(5);
+  }
+
+  @Test
   void findsUnknownSwappedAndForgedRecords() {
     addEvent(2000, Kind.MANIFEST, STREAM_ID, 2, 999);
     addEvent(2000, Kind.MANIFEST, STREAM_ID, 0, 201);
