@@ -27,7 +27,10 @@ public final class LongMap<V> {
   private long[] keys;
   private @Nullable Object[] values = new Object[MIN_CAPACITY];
 
-  /** A hash table with linear probing, of entry indexes plus 1. A free slot is 0. */
+  /**
+   * A hash table with linear probing. A free slot is 0. The others hold an entry's index plus 1,
+   * and above it bits of the key's hash, so that a probe seldom reads another key's entry.
+   */
   private int[] slots = createSlots(MIN_CAPACITY);
 
   private int startIndex;
@@ -49,7 +52,7 @@ public final class LongMap<V> {
   }
 
   public @Nullable V get(long key) {
-    int index = slots[findSlot(key)] - 1;
+    int index = getIndex(findSlot(key));
     return index < 0 ? null : getValue(index);
   }
 
@@ -61,14 +64,14 @@ public final class LongMap<V> {
         compactEntries();
         slot = findSlot(key);
       }
-      setKey(endIndex++, key);
-      slots[slot] = endIndex;
+      setKey(endIndex, key);
+      slots[slot] = getTag(key) + ++endIndex;
     }
-    values[slots[slot] - 1] = value;
+    values[getIndex(slot)] = value;
   }
 
   public @Nullable V remove(long key) {
-    int index = slots[findSlot(key)] - 1;
+    int index = getIndex(findSlot(key));
     if (index < 0) {
       return null;
     }
@@ -123,11 +126,27 @@ public final class LongMap<V> {
     }
   }
 
+  /** Returns the index of the entry in {@code slot}, or -1. */
+  private int getIndex(int slot) {
+    return (slots[slot] & getIndexMask()) - 1;
+  }
+
+  private int getIndexMask() {
+    return -1 >>> Integer.numberOfLeadingZeros(slots.length);
+  }
+
+  private int getTag(long key) {
+    return (int) ((key * HASH_MULTIPLIER) >>> 16) & ~getIndexMask();
+  }
+
   /** Returns the slot of {@code key}, or the free one that it would take. */
   private int findSlot(long key) {
     int slot = (int) ((((key * HASH_MULTIPLIER) >>> 32) * slots.length) >>> 32);
+    int tag = getTag(key);
     while (slots[slot] != 0
-        && (values[slots[slot] - 1] == null || getKey(slots[slot] - 1) != key)) {
+        && ((slots[slot] & ~getIndexMask()) != tag
+            || values[getIndex(slot)] == null
+            || getKey(getIndex(slot)) != key)) {
       slot = slot + 1 == slots.length ? 0 : slot + 1;
     }
     return slot;
@@ -154,7 +173,8 @@ public final class LongMap<V> {
       Arrays.fill(slots, 0);
     }
     for (int index = 0; index < count; index++) {
-      slots[findSlot(getKey(index))] = index + 1;
+      long key = getKey(index);
+      slots[findSlot(key)] = getTag(key) + index + 1;
     }
   }
 

@@ -1,10 +1,11 @@
 package org.gareplay.protocol.phone.store;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.gareplay.protocol.collection.LongMap;
+import org.gareplay.protocol.collection.SortedIntMap;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
@@ -14,24 +15,32 @@ import org.jspecify.annotations.Nullable;
  * numbers. The returned lists are views, which an addition or a removal invalidates.
  */
 final class SegmentIndex {
+  /** With the 29 bits of a number, a key fills an unsigned int. */
+  private static final int RENDITION_BITS = 3;
+
   private static final class SortedSegments {
-    final List<SegmentState> segments = new ArrayList<>();
+    /** The number and the rendition of each segment, so that a search reads no other object. */
+    int[] keys = new int[4];
 
-    /** The number of each segment, so that a search reads no other object. */
-    int[] numbers = new int[4];
+    SegmentState[] segments = new SegmentState[4];
+    int count;
 
-    /** Returns the index of the first segment whose number is at least {@code number}. */
-    int findLowerBound(long number) {
-      int high = segments.size();
+    long getKey(int index) {
+      return Integer.toUnsignedLong(keys[index]);
+    }
+
+    /** Returns the index of the first segment whose key is at least {@code key}. */
+    int findLowerBound(long key) {
+      int high = count;
       int step = 1;
-      while (high >= step && numbers[high - step] >= number) {
+      while (high >= step && getKey(high - step) >= key) {
         high -= step;
         step *= 2;
       }
       int low = Math.max(0, high - step + 1);
       while (low < high) {
         int middle = (low + high) >>> 1;
-        if (numbers[middle] >= number) {
+        if (getKey(middle) >= key) {
           high = middle;
         } else {
           low = middle + 1;
@@ -40,31 +49,56 @@ final class SegmentIndex {
       return low;
     }
 
-    /** Returns the index that {@code id} has, or would be inserted at. */
+    /** Returns the index of {@code id}, or -1. */
     int findIndex(SegmentId id) {
-      int index = findLowerBound(id.number());
-      while (hasNumber(index, id) && segments.get(index).id.rendition() < id.rendition()) {
-        index++;
-      }
-      return index;
+      long key = createKey(id.number(), id.rendition());
+      int index = findLowerBound(key);
+      return index < count && getKey(index) == key ? index : -1;
     }
 
-    boolean hasNumber(int index, SegmentId id) {
-      return index < segments.size() && numbers[index] == id.number();
+    /** Moves the segments from {@code sourceIndex} to the end. */
+    void moveSegments(int sourceIndex, int targetIndex) {
+      System.arraycopy(keys, sourceIndex, keys, targetIndex, count - sourceIndex);
+      System.arraycopy(segments, sourceIndex, segments, targetIndex, count - sourceIndex);
+      count += targetIndex - sourceIndex;
     }
   }
 
-  private final LongMap<SortedSegments> streams = new LongMap<>();
+  private static final class SegmentRange extends AbstractList<SegmentState> {
+    private final SegmentState[] segments;
+    private final int firstIndex;
+    private final int size;
+
+    SegmentRange(SortedSegments stream, int firstIndex, int endIndex) {
+      segments = stream.segments;
+      this.firstIndex = firstIndex;
+      size = endIndex - firstIndex;
+    }
+
+    @Override
+    public SegmentState get(int index) {
+      if (index < 0 || index >= size) {
+        throw new IndexOutOfBoundsException("index " + index + ", size " + size);
+      }
+      return segments[firstIndex + index];
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+  }
+
+  private final SortedIntMap<SortedSegments> streams = new SortedIntMap<>();
+
+  private static long createKey(long number, int rendition) {
+    return (number << RENDITION_BITS) + rendition;
+  }
 
   @Nullable SegmentState findSegment(SegmentId id) {
     SortedSegments stream = streams.get(id.streamId());
-    if (stream == null) {
-      return null;
-    }
-    int index = stream.findIndex(id);
-    return stream.hasNumber(index, id) && stream.segments.get(index).id.equals(id)
-        ? stream.segments.get(index)
-        : null;
+    int index = stream == null ? -1 : stream.findIndex(id);
+    return stream == null || index < 0 ? null : stream.segments[index];
   }
 
   /** Implements {@link SegmentCache#findManifestFor}. */
@@ -73,13 +107,13 @@ final class SegmentIndex {
     if (stream == null) {
       return null;
     }
+    long key = createKey(id.number(), id.rendition());
     Manifest first = null;
-    for (int index = stream.findLowerBound(id.number());
-        first == null ? index < stream.segments.size() : stream.hasNumber(index, id);
+    for (int index = stream.findLowerBound(createKey(id.number(), 0));
+        index < stream.count && (first == null || stream.getKey(index) <= key);
         index++) {
-      SegmentState segment = stream.segments.get(index);
-      Manifest manifest = segment.getManifest();
-      if (manifest != null && segment.id.equals(id)) {
+      Manifest manifest = stream.segments[index].getManifest();
+      if (manifest != null && stream.getKey(index) == key) {
         return manifest;
       }
       first = first == null ? manifest : first;
@@ -92,14 +126,19 @@ final class SegmentIndex {
     SortedSegments stream = streams.get(first.streamId());
     return stream == null
         ? Collections.emptyList()
-        : stream.segments.subList(
-            stream.findLowerBound(first.number()), stream.findLowerBound(lastNumber + 1L));
+        : new SegmentRange(
+            stream,
+            stream.findLowerBound(createKey(first.number(), 0)),
+            stream.findLowerBound(createKey(lastNumber + 1L, 0)));
   }
 
   /** Returns a copy of all segments. */
   List<SegmentState> copySegments() {
     List<SegmentState> all = new ArrayList<>();
-    streams.forEachValue(stream -> all.addAll(stream.segments));
+    for (int index = 0; index < streams.size(); index++) {
+      SortedSegments stream = streams.getValueAt(index);
+      all.addAll(new SegmentRange(stream, 0, stream.count));
+    }
     return all;
   }
 
@@ -110,26 +149,27 @@ final class SegmentIndex {
       stream = new SortedSegments();
       streams.put(segment.id.streamId(), stream);
     }
-    int count = stream.segments.size();
-    if (count == stream.numbers.length) {
-      stream.numbers = Arrays.copyOf(stream.numbers, count + count / 2);
+    if (stream.count == stream.keys.length) {
+      stream.keys = Arrays.copyOf(stream.keys, stream.count + stream.count / 2);
+      stream.segments = Arrays.copyOf(stream.segments, stream.keys.length);
     }
-    int index = stream.findIndex(segment.id);
-    System.arraycopy(stream.numbers, index, stream.numbers, index + 1, count - index);
-    stream.numbers[index] = segment.id.number();
-    stream.segments.add(index, segment);
+    long key = createKey(segment.id.number(), segment.id.rendition());
+    int index = stream.findLowerBound(key);
+    stream.moveSegments(index, index + 1);
+    stream.keys[index] = (int) key;
+    stream.segments[index] = segment;
   }
 
+  @SuppressWarnings("NullAway") // Array elements.
   void removeSegment(SegmentState segment) {
     SortedSegments stream = streams.get(segment.id.streamId());
     if (stream == null || findSegment(segment.id) != segment) {
       return;
     }
     int index = stream.findIndex(segment.id);
-    stream.segments.remove(index);
-    System.arraycopy(
-        stream.numbers, index + 1, stream.numbers, index, stream.segments.size() - index);
-    if (stream.segments.isEmpty()) {
+    stream.moveSegments(index + 1, index);
+    stream.segments[stream.count] = null;
+    if (stream.count == 0) {
       streams.remove(segment.id.streamId());
     }
   }
