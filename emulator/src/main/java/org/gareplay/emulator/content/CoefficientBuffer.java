@@ -1,10 +1,7 @@
 package org.gareplay.emulator.content;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.codec.CoefficientSource;
 import org.gareplay.codec.Decoder;
@@ -29,15 +26,22 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   /** Phones overhear a few symbols of many generations that they never complete. */
   private static final int INITIAL_CAPACITY = 8;
 
+  private static final byte[][] NO_FRAMES = {};
+  private static final int[] NO_OFFSETS = {};
+
   private final GenerationInfo generation;
   private final ContentRegistry registry;
   private final @Nullable SymbolVerifier verifier;
   private final boolean exactRank;
-  private final List<ByteBuffer> recodedSymbols = new ArrayList<>();
+
+  // The frames of the recoded symbols, and the offset of each symbol in its frame.
+  private byte[][] recodedFrames = NO_FRAMES;
+  private int[] recodedOffsets = NO_OFFSETS;
+  private int recodedCount;
 
   /**
    * A bit filter of fingerprints, then per symbol its key in the high half and its sender in the
-   * low half. The key is the identifier, or the complement of an index into recodedSymbols.
+   * low half. The key is the identifier, or the complement of an index into recodedFrames.
    */
   private long[] words;
 
@@ -88,7 +92,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     words[filterIndex] |= filterBit;
     int key = SymbolFormat.readSymbolId(bytes, offset);
     if (key == SymbolFormat.RECODED_SYMBOL_ID) {
-      key = internRecodedSymbol(ByteBuffer.wrap(bytes, offset, length), mayBeHeld);
+      key = internRecodedSymbol(bytes, offset, length, mayBeHeld);
     }
     return addKey(key, senderId, mayBeHeld);
   }
@@ -98,7 +102,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     if (payloadBuffer != null) {
       return payloadBuffer.getDeficit();
     }
-    if (!recodedSymbols.isEmpty()) {
+    if (recodedCount > 0) {
       updateRank();
     }
     return content != null ? 0 : Math.max(1, pendingCount);
@@ -185,10 +189,11 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     if (key >= 0) {
       return getEncoder().encodeSymbol(key);
     }
-    ByteBuffer recoded = recodedSymbols.get(~key);
-    byte[] symbol = new byte[recoded.remaining()];
-    recoded.get(recoded.position(), symbol);
-    return symbol;
+    int offset = recodedOffsets[~key];
+    return Arrays.copyOfRange(
+        recodedFrames[~key],
+        offset,
+        offset + format.getEncodedLength(SymbolFormat.RECODED_SYMBOL_ID));
   }
 
   @Override
@@ -198,17 +203,26 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
 
   @Override
   protected void copyExplicitVector(int index, byte[] output) {
-    ByteBuffer symbol = recodedSymbols.get(~getKey(index));
-    symbol.get(symbol.position() + SymbolFormat.ID_BYTES, output, 0, format.symbolCount());
+    int recodedIndex = ~getKey(index);
+    int offset = recodedOffsets[recodedIndex] + SymbolFormat.ID_BYTES;
+    System.arraycopy(recodedFrames[recodedIndex], offset, output, 0, format.symbolCount());
   }
 
-  private int internRecodedSymbol(ByteBuffer symbol, boolean mayBeHeld) {
-    int index = mayBeHeld ? recodedSymbols.indexOf(symbol) : -1;
-    if (index < 0) {
-      index = recodedSymbols.size();
-      recodedSymbols.add(symbol);
+  private int internRecodedSymbol(byte[] bytes, int offset, int length, boolean mayBeHeld) {
+    for (int index = 0; mayBeHeld && index < recodedCount; index++) {
+      int heldOffset = recodedOffsets[index];
+      if (Arrays.equals(
+          recodedFrames[index], heldOffset, heldOffset + length, bytes, offset, offset + length)) {
+        return ~index;
+      }
     }
-    return ~index;
+    if (recodedCount == recodedFrames.length) {
+      recodedFrames = Arrays.copyOf(recodedFrames, Math.max(4, 2 * recodedCount));
+      recodedOffsets = Arrays.copyOf(recodedOffsets, recodedFrames.length);
+    }
+    recodedFrames[recodedCount] = bytes;
+    recodedOffsets[recodedCount] = offset;
+    return ~recodedCount++;
   }
 
   private AddResult addKey(int key, int senderId, boolean mayBeHeld) {
@@ -233,7 +247,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   }
 
   private void updateRank() {
-    if (!rankIsCurrent && (exactRank || !recodedSymbols.isEmpty())) {
+    if (!rankIsCurrent && (exactRank || recodedCount > 0)) {
       pendingCount = format.symbolCount() - computeRank();
       rankIsCurrent = true;
     }
