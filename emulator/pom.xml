@@ -8,6 +8,11 @@
   </parent>
   <artifactId>gareplay-emulator</artifactId>
 
+  <properties>
+    <!-- Each test class has its own JVM, which compiles the whole simulator; see journal/jit-inlining.md. -->
+    <argLine>-XX:FreqInlineSize=50</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.gareplay</groupId>
