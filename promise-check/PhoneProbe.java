@@ -1,6 +1,7 @@
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.MulticastRadio;
@@ -25,12 +27,11 @@ import org.gareplay.protocol.record.ClipEntry;
 
 /**
  * An application on the public client API that prints each callback as a JSON line. Arguments:
- * PROFILE_FILE TICKET RADIO_URI CACHE_DIRECTORY. Input lines: "clip NAME", "segment NUMBER", or
- * "cut DURATION_MS", which discards the frames that the phone sends.
+ * PROFILE_FILE TICKET RADIO_URI CACHE_DIRECTORY STREAM. Input lines: "stream NAME", "clip NAME",
+ * "segment STREAM NUMBER", "fan-cut STREAM LAST", or "cut DURATION_MS", which discards the frames
+ * that the phone sends. Each segment of an upload is also written to uploaded/SHA256.
  */
 final class PhoneProbe implements RenditionListener {
-  private static final String STREAM = "live";
-
   private final GaReplayClient client;
 
   private PhoneProbe(GaReplayClient client) {
@@ -46,23 +47,45 @@ final class PhoneProbe implements RenditionListener {
     try (GaReplayClient client =
         new ClientBuilder(venue, arguments[1], Path.of(arguments[3])).startClient(radio)) {
       client.addListener(new PhoneProbe(client));
-      client.subscribeStream(STREAM);
-      printEvent("subscribed", "\"stream\":\"%s\"", STREAM);
+      executeCommand(client, radio, "stream", arguments[4]);
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
           .lines()
-          .forEach(line -> executeCommand(client, radio, line.split(" ", 2)));
+          .forEach(line -> executeCommand(client, radio, line.split(" ")));
     }
   }
 
-  private static void executeCommand(GaReplayClient client, LossyRadio radio, String[] words) {
-    if (words[0].equals("clip")) {
-      client.requestClip(words[1]);
-    } else if (words[0].equals("cut")) {
-      radio.cutUntilMs = System.currentTimeMillis() + Long.parseLong(words[1]);
-    } else {
-      int segment = Integer.parseInt(words[1]);
-      client.requestSegments(STREAM, segment, segment);
+  private static void executeCommand(GaReplayClient client, LossyRadio radio, String... words) {
+    switch (words[0]) {
+      case "stream" -> {
+        client.subscribeStream(words[1]);
+        printEvent("subscribed", "\"stream\":\"%s\"", words[1]);
+      }
+      case "clip" -> client.requestClip(words[1]);
+      case "cut" -> radio.cutUntilMs = System.currentTimeMillis() + Long.parseLong(words[1]);
+      case "fan-cut" -> requestCut(client, words[1], Integer.parseInt(words[2]));
+      default -> {
+        int segment = Integer.parseInt(words[2]);
+        client.requestSegments(words[1], segment, segment);
+      }
     }
+  }
+
+  private static void requestCut(GaReplayClient client, String stream, int last) {
+    String format = "\"camera\":\"%s\",\"last\":%d,\"result\":\"%s\",\"text\":\"%s\"";
+    client
+        .requestCut(stream, last)
+        .thenAccept(
+            cut -> {
+              String text = cut.text().replace('"', '\'');
+              printEvent("fan_cut", format, stream, last, cut.status(), text);
+            });
+  }
+
+  private static String formatNumbers(ClipEntry clip) {
+    return IntStream.range(0, clip.getSegmentCount())
+        .mapToObj(index -> clip.getSegment(index).number())
+        .toList()
+        .toString();
   }
 
   /** Reports the intervals in which the operating system did not run this process. */
@@ -122,8 +145,24 @@ final class PhoneProbe implements RenditionListener {
 
   @Override
   public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
-    String format = "\"clip\":\"%s\",\"segment\":%d,\"rendition\":%d,\"sha256\":\"%s\"";
-    printEvent("fetched", format, clip.name(), index, rendition, bytes);
+    printEvent(
+        "fetched",
+        "\"clip\":\"%s\",\"segment\":%d,\"rendition\":%d,\"sha256\":\"%s\","
+            + "\"stream_id\":%d,\"number\":%d,\"segment_count\":%d",
+        clip.name(),
+        index,
+        rendition,
+        bytes,
+        clip.streamId(),
+        clip.getSegment(index).number(),
+        clip.getSegmentCount());
+    if (clip.title().startsWith("Upload")) {
+      try {
+        Files.write(Path.of("uploaded", hashBytes(bytes)), bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** A restore ends pending requests, and the repeated request must still be served. */
@@ -146,6 +185,10 @@ final class PhoneProbe implements RenditionListener {
         clip.rank().name().toLowerCase(Locale.ROOT),
         clip.inMs(),
         clip.outMs());
+    for (ClipEntry angle : clip.listAngles()) {
+      String format = "\"clip\":\"%s\",\"stream_id\":%d,\"numbers\":%s";
+      printEvent("angle", format, angle.name(), angle.streamId(), formatNumbers(angle));
+    }
   }
 
   @Override

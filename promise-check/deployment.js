@@ -41,7 +41,7 @@ function createClockEnvironment(offsetFile) {
 }
 
 /** A process whose disk is the directory `name`. A server runs on its own `host` of the LAN. */
-class NodeProcess {
+export class NodeProcess {
   state = "stopped";
 
   constructor(name, command, host) {
@@ -73,7 +73,7 @@ class NodeProcess {
       if (!/^\{.*\}$/.test(line)) return;
       // Only the publishers' lines have no "event" field of their own.
       const fields = JSON.parse(line);
-      recordEvent(fields.stream === "live" ? "saved" : "relayed", { node: this.name, ...fields });
+      recordEvent(fields.stream === "camera" ? "relayed" : "saved", { node: this.name, ...fields });
     });
     this.closed = once(this.child, "close").then(([code]) => {
       if (this.state !== "stopped") recordEvent("failed", { node: this.name, cause: `exit code ${code}` });
@@ -92,6 +92,12 @@ class NodeProcess {
     rmSync(`${this.name}.backup`, { recursive: true, force: true });
     cpSync(this.name, `${this.name}.backup`, { recursive: true });
     this.hasBackup = true;
+  }
+
+  async backUpRunningDisk() {
+    const pause = this.pauseProcess(0);
+    this.backUpDisk();
+    await pause;
   }
 
   async restartProcess(downtimeMs, disk) {
@@ -113,7 +119,7 @@ class NodeProcess {
 
 const venue = readJson("venue.json");
 const adminToken = readFileSync("keys/admin.token", "utf8").trim();
-const tickets = readFileSync("tickets.csv", "utf8")
+export const tickets = readFileSync("tickets.csv", "utf8")
   .split("\n")
   .slice(1, PHONE_COUNT + 1)
   .map((row) => row.split(",")[2]);
@@ -138,10 +144,10 @@ export const cameraPublisher = new NodeProcess(
   7,
 );
 
-export function createPhoneCommand(name, ticket, profileFile = "venue.properties") {
+export function createPhoneCommand(name, ticket, profileFile = "venue.properties", stream = "live") {
   return [
     ..."java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -Xmx256m".split(" "),
-    ...["-cp", `classes:${productHome}/lib/*`, "PhoneProbe", profileFile, ticket, RADIO_URI, name],
+    ...["-cp", `classes:${productHome}/lib/*`, "PhoneProbe", profileFile, ticket, RADIO_URI, name, stream],
   ];
 }
 
@@ -172,14 +178,15 @@ export function readStatus() {
 }
 
 /** By default, sends a GET, or a POST if `body` is given. The status is 0 if there was no response. */
-export async function callApi(origin, path, body, { method = body ? "POST" : "GET", token = adminToken } = {}) {
+export async function callApi(origin, path, body, options = {}) {
+  const { method = body ? "POST" : "GET", token = adminToken, timeoutMs = 12_000 } = options;
   try {
     const { host, http_port: port } = venue.origins[origins.indexOf(origin)];
     const response = await fetch(`https://${host}:${port}/api/v1/${path}`, {
       method,
       headers: { Authorization: `Bearer ${token}` },
-      body: JSON.stringify(body),
-      signal: AbortSignal.timeout(12_000),
+      body: Buffer.isBuffer(body) ? body : JSON.stringify(body),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     const bytes = Buffer.from(await response.arrayBuffer());
     const json = response.headers.get("content-type")?.includes("json") ? JSON.parse(bytes) : {};

@@ -41,7 +41,7 @@ function getNextFaultMs(events, node, timeMs) {
   ).t_ms;
 }
 
-function* checkCompletion(events) {
+export function* checkCompletion(events) {
   if (!selectEvents(events, "ended").length) yield ["incomplete", "the recorder did not finish"];
   for (const { node, cause } of selectEvents(events, "failed")) yield ["failure", `${node}: ${cause}`];
 }
@@ -52,8 +52,9 @@ function getAcknowledgementLagMs({ t_ms, deadline_ms }) {
 }
 
 /**
- * Returns a function that converts match time to the host's clock, by the fastest acknowledgement that follows
- * within OFFSET_WINDOW_MS. Match time starts equal to that clock, and jumps forward when all servers restart.
+ * Returns a function that converts match time to the host's clock, by the fastest tenth of the acknowledgements that
+ * follow within OFFSET_WINDOW_MS. The very fastest can precede the publication time that the origin has predicted.
+ * Match time starts equal to the host's clock, and jumps forward when all servers restart.
  */
 function createTimeConverter(events) {
   const saved = selectEvents(events, "saved");
@@ -61,7 +62,8 @@ function createTimeConverter(events) {
     const isNear = ({ deadline_ms }) => deadline_ms >= matchMs && deadline_ms <= matchMs + OFFSET_WINDOW_MS;
     const near = saved.filter(isNear);
     const samples = near.length ? near : saved.filter(({ deadline_ms }) => deadline_ms < matchMs).slice(-8);
-    return matchMs + Math.min(...samples.map(getAcknowledgementLagMs));
+    const lagsMs = samples.map(getAcknowledgementLagMs).sort((left, right) => left - right);
+    return matchMs + (lagsMs[Math.floor(lagsMs.length / 10)] ?? Infinity);
   };
 }
 
@@ -91,7 +93,7 @@ function indexClips(events) {
   return new Map(cuts.map(({ clip, first, last }) => [clip, listClipSegments(segments, first, last)]));
 }
 
-function* checkIntegrity(events) {
+export function* checkIntegrity(events) {
   // The publisher prints only the top rendition's hashes. For the others, the first listing is the reference.
   const references = groupItems(
     selectEvents(events, "saved", "manifest"),
@@ -114,7 +116,7 @@ function* checkIntegrity(events) {
   }
 }
 
-function* checkSegmentDurability(events) {
+export function* checkSegmentDurability(events) {
   // The workload requests only segments that were acknowledged before the request.
   for (const event of selectEvents(events, "served").filter(({ final, status }) => !final && status === 404)) {
     yield ["false-404", `${describeDelivery(event)}: status 404 for an acknowledged segment`];
@@ -177,8 +179,12 @@ function* checkToleratedFaults(events) {
   const segments = listSegments(events);
   const scored = listScoredSegments(events);
   const { segment_ms: segmentMs } = findEvent(events, { event: "configured" });
+  // The capture times of video that is spooled across a jump of match time are estimates, and can precede the outage.
+  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms ?? Infinity;
+  const lastSegment = selectEvents(events, "saved").findLast(({ t_ms }) => t_ms < stoppedMs)?.segment;
   for (const { start_ms: startMs, t_ms: endMs, step } of selectEvents(events, "tolerated")) {
-    const isAffected = ({ capturedMs }) => capturedMs >= startMs && capturedMs <= endMs;
+    const isAffected = ({ segment, capturedMs }) =>
+      segment <= lastSegment && capturedMs >= startMs && capturedMs <= endMs;
     const affected = segments.filter(isAffected);
     const savedCount = affected.filter(({ savedMs, capturedMs }) => savedMs - capturedMs <= REROUTE_LIMIT_MS).length;
     const expectedCount = Math.max(affected.length, Math.floor((endMs - startMs) / segmentMs) - 1);
@@ -281,7 +287,8 @@ export function listScoredSegments(events) {
     });
 }
 
-function* checkPlayout(events) {
+/** `isSteady` accepts an outcome after the faults have ended. */
+export function* checkPlayout(events, isSteady = (play) => play?.outcome === "full") {
   const segments = new Map(listSegments(events).map((item) => [item.segment, item]));
   const stalls = groupItems(selectEvents(events, "stalled"), ({ node }) => node);
   // Time after the deadline in which the operating system did not run the phone is not counted.
@@ -296,7 +303,7 @@ function* checkPlayout(events) {
   const steadyMs = selectEvents(events, "faults_ended")[0]?.t_ms + RECONNECT_TIMEOUT_MS;
   for (const { node, item, play } of scored) {
     if (!play) yield ["missing-outcome", `${node} has no outcome for segment ${item.segment}`];
-    if (item.capturedMs > steadyMs && play?.outcome !== "full") {
+    if (item.capturedMs > steadyMs && !isSteady(play)) {
       yield ["steady-state", `${node} segment ${item.segment} is ${play?.outcome} without a fault`];
     }
   }
@@ -350,7 +357,7 @@ export function listFailovers(events) {
   });
 }
 
-function* checkFailover(events) {
+export function* checkFailover(events) {
   for (const { count, mode, t_ms, durationMs } of listFailovers(events)) {
     if (durationMs > FAILOVER_LIMIT_MS)
       yield ["failover", `${count} heads (${mode} at ${t_ms}) were replaced after ${durationMs} ms`];

@@ -130,22 +130,16 @@ async function waitForPublication() {
   await waitUntil("three new saved segments", () => listSavedNumbers().length >= savedCount + 3);
 }
 
-async function backUpRunningDisk(origin) {
-  const pause = origin.pauseProcess(0);
-  origin.backUpDisk();
-  await pause;
-}
-
 const killProcesses = (nodes) => Promise.all(nodes.map((node) => node.killProcess()));
 
 /** Follows each row of docs/origin.md about a lost replica. */
 async function loseReplica() {
   const [lost, first, second] = await waitForOrigin();
-  await backUpRunningDisk(first);
+  await first.backUpRunningDisk();
   await lost.killProcess();
   await waitForPublication();
   await sleep(2000);
-  await backUpRunningDisk(second);
+  await second.backUpRunningDisk();
   await Promise.all([first, second].map((origin) => origin.restartProcess(500, "same")));
   await waitForPublication();
   await Promise.all([first.restartProcess(500, "same"), second.restartProcess(500, "old")]);

@@ -20,9 +20,16 @@ import {
   recordEvent,
   SEGMENT_MS,
 } from "./deployment.js";
+import {
+  interruptHeads,
+  interruptPhone,
+  interruptRandomPhone,
+  listPhones,
+  restartMajorityOnOldData,
+} from "./faults.js";
 import { listPendingRequests } from "./process-rules.js";
 import { startLoop, waitForOrigin, waitUntil } from "./waiting.js";
-import { auditReplica, cutClip, pickRandom, readReplica, requestClip, requestMissedSegments } from "./workload.js";
+import { auditReplica, cutClip, readReplica, requestClip, requestMissedSegments } from "./workload.js";
 
 /** Sleeps until shortly before the next acknowledgement is due, so that a fault interrupts a commit. */
 function waitForCommit() {
@@ -38,20 +45,6 @@ async function restartOriginAndPublisher() {
     node.backUpDisk();
     node.startProcess();
   }
-}
-
-/** Leaves a majority without acknowledged data until the only replica that has it returns. */
-async function restartMajorityOnOldData([leader, follower, otherFollower]) {
-  await otherFollower.killProcess();
-  const pause = follower.pauseProcess(0);
-  follower.backUpDisk();
-  await pause;
-  await sleep(6000);
-  await Promise.all([leader.killProcess(), follower.killProcess()]);
-  otherFollower.startProcess();
-  follower.startProcess("old");
-  await sleep(9000);
-  leader.startProcess();
 }
 
 /** Leaves no server that knows the match time, and no correct wall clock. */
@@ -128,41 +121,6 @@ async function interruptCamera() {
   await Promise.all([camera.killProcess(), cameraPublisher.killProcess()]);
 }
 
-function listPhones(head) {
-  const isHead = ({ name }) =>
-    getEvents("transmitted").some(({ node, t_ms }) => node === name && t_ms > Date.now() - 1000);
-  return phones.filter((phone) => phone.state === "running" && isHead(phone) === head);
-}
-
-/** `mode` is "pause", "cut", or the disk to restart with. */
-async function interruptPhone(phone, mode, durationMs) {
-  if (mode === "pause") {
-    await phone.pauseProcess(durationMs);
-  } else if (mode === "cut") {
-    phone.child.stdin.write(`cut ${durationMs}\n`);
-    await sleep(durationMs);
-  } else {
-    await phone.killProcess();
-    if (!phone.hasBackup) phone.backUpDisk();
-    await sleep(durationMs);
-    phone.startProcess(mode);
-  }
-  requestMissedSegments(phone);
-}
-
-async function interruptHeads(count, mode, durationMs) {
-  // During a handover, a recent sender may already have been replaced.
-  await waitUntil("exactly five heads", () => listPhones(true).length === 5);
-  const heads = listPhones(true).slice(0, count);
-  recordEvent("heads_interrupted", { count: heads.length, mode });
-  return Promise.all(heads.map((head) => interruptPhone(head, mode, durationMs)));
-}
-
-async function interruptRandomPhone() {
-  const phone = pickRandom(listPhones(randomInt(2) === 0));
-  if (phone) await interruptPhone(phone, pickRandom(["pause", "same", "old", "empty"]), randomInt(200, 5000));
-}
-
 async function injectFaults() {
   // A restart takes about 2 s, so all three return about 59 s after their fault.
   await waitUntil("three members", () => listPhones(false).length >= 3);
@@ -212,7 +170,7 @@ await sleep(10_000);
 await injectFaults();
 await Promise.all(loops.map((stopLoop) => stopLoop()));
 recordEvent("faults_ended");
-phones.forEach(requestMissedSegments);
+for (const phone of phones) requestMissedSegments(phone);
 await sleep(24_000);
 await publisher.killProcess();
 await sleep(3000);

@@ -14,8 +14,8 @@ export function pickRandom(items) {
 }
 
 /** Lists the acknowledged segment numbers in ascending order. */
-export function listSavedNumbers(beforeMs = Infinity) {
-  const saved = getEvents("saved").filter(({ t_ms }) => t_ms < beforeMs);
+export function listSavedNumbers(beforeMs = Infinity, stream = "live") {
+  const saved = getEvents("saved").filter((event) => event.stream === stream && event.t_ms < beforeMs);
   return [...new Set(saved.map(({ segment }) => segment))].sort((left, right) => left - right);
 }
 
@@ -38,7 +38,7 @@ function listBoxes(bytes, type) {
  * Hashes the samples of an fMP4 file, as [video, audio]. Unlike their timestamps, a clip's preview leaves them
  * unchanged. Each trun box has a data offset, and each of its entries starts with a duration and a size.
  */
-function hashSamples(bytes) {
+export function hashSamples(bytes) {
   const tracks = [[], []];
   for (const moof of listBoxes(bytes, "moof")) {
     for (const traf of listBoxes(moof.subarray(8), "traf")) {
@@ -65,9 +65,9 @@ function isPreviewIntact(bytes, segments) {
 }
 
 /** Records one download. Only a segment that starts with a key frame has an init segment. */
-async function readSegment(origin, segment, rendition, final) {
-  const { status, bytes } = await callApi(origin, `streams/live/segments/${segment}?rendition=${rendition}`);
-  const fields = { node: origin.name, stream: "live", segment, rendition, status, final };
+export async function readSegment(origin, segment, rendition, final, stream = "live") {
+  const { status, bytes } = await callApi(origin, `streams/${stream}/segments/${segment}?rendition=${rendition}`);
+  const fields = { node: origin.name, stream, segment, rendition, status, final };
   const keyFrame = listBoxes(bytes, "moov").length > 0;
   const sequences = listBoxes(bytes, "moof").map((box) => box.readUInt32BE(20));
   recordEvent("served", { ...fields, sha256: hashBytes(bytes), key_frame: keyFrame, sequences });
@@ -128,29 +128,31 @@ export function requestClip() {
   phone.child.stdin.write(`clip ${cut.clip}\n`);
 }
 
-/** Requests each number of the last 60 s that `phone` has not received in full, and the first of each gap. */
-export function requestMissedSegments(phone) {
+/** Requests each number of the last `windowMs` that `phone` has not received in full, and the first of each gap. */
+export function requestMissedSegments(phone, windowMs = 60_000) {
+  const stream = phone.command.at(-1);
   const receivedSegments = new Set(
     getEvents("played")
       .concat(getEvents("fetched"))
-      .filter(({ node, stream, outcome }) => node === phone.name && stream && (outcome ?? "full") === "full")
+      .filter((event) => event.node === phone.name && event.stream === stream && (event.outcome ?? "full") === "full")
       .map(({ segment }) => segment),
   );
-  const saved = getEvents("saved").filter(({ t_ms }) => t_ms >= Date.now() - 60_000);
-  const newestSegment = listSavedNumbers().at(-1);
+  const startMs = Date.now() - windowMs;
+  const saved = getEvents("saved").filter((event) => event.stream === stream && event.t_ms >= startMs);
+  const newestSegment = listSavedNumbers(Infinity, stream).at(-1);
   for (const segment of new Set(saved.flatMap((event) => [event.segment, event.segment + 1]))) {
     if (receivedSegments.has(segment) || segment > newestSegment) continue;
-    recordEvent("requested", { node: phone.name, stream: "live", segment });
-    phone.child.stdin.write(`segment ${segment}\n`);
+    recordEvent("requested", { node: phone.name, stream, segment });
+    phone.child.stdin.write(`segment ${stream} ${segment}\n`);
   }
 }
 
 /** Records the manifests of one rendition, and returns their numbers. */
-async function readManifests(origin, rendition) {
+export async function readManifests(origin, rendition, stream = "live") {
   const numbers = [];
   for (;;) {
     const query = `first=${(numbers.at(-1) ?? -1) + 1}&limit=500&rendition=${rendition}`;
-    const { segments } = (await callApi(origin, `streams/live/segments?${query}`)).json;
+    const { segments } = (await callApi(origin, `streams/${stream}/segments?${query}`)).json;
     if (!segments?.length) return numbers;
     for (const manifest of segments) recordEvent("manifest", { node: origin.name, rendition, ...manifest });
     numbers.push(...segments.map(({ segment }) => segment));
