@@ -38,7 +38,7 @@ Each had six or seven vCPUs of a machine whose other vCPUs and disk were busy.
 
 | Part | Commit | Faults | Scored outcomes | Slowest failover | Violations |
 |---|---|---|---|---|---|
-| `goal`, 14 goals | 98d618df | 43 | 18,282 | Not timed | Findings 1 and 2; 3 late skips |
+| `goal`, 14 goals | 98d618df | 43 | 18,282 | Not timed | Findings 1 and 2; 2 late skips |
 | `goal`, 14 goals | 98d618df | 43 | 18,159 | Not timed | Findings 1 and 2 |
 | `goal` | 18aff8f0 | 47 | 20,387 | 245 ms | 1 late skip |
 | `processes-200` | 98d618df | 72 | 15,922 | 414 ms | 1 `match-time` |
@@ -60,7 +60,7 @@ The withheld video of a fan's camera (a56a447c) survived emptying each replica i
 
 ## Open
 
-- **Four skips came 114 to 338 ms after their deadline**, each within seconds of an edge's return. The operating system had not stalled those phones' processes, but their protocol threads may have lacked a core or waited for the disk. Not traced, and not repeated on an idle host.
+- **Three skips came 126 to 321 ms after their deadline**, each within seconds of an edge's return. The operating system had not stalled those phones' processes, but their protocol threads may have lacked a core or waited for the disk. Not traced, and not repeated on an idle host.
 - One deadline was 160 ms later than the acknowledgement plus the playout delay, while 22 JVMs started. The origin predicts the time of publication, and the manual allows one sync of error.
 - A phone that resumed from a pause 1 s into an outage of the origin skipped a segment that was published 5 s later. All phones skipped one that was captured 4 s later, while all servers restarted with wrong clocks.
   The [conditions](../docs/promises.md#conditions) allow both, because those phones had no timeline. The rules `premature-skip` and `lost-future` do not, and are unchanged.
