@@ -73,6 +73,12 @@ final class RaftDriver implements Transport, StateMachine {
    */
   private long earliestElectionUs;
 
+  /**
+   * Whether this replica has granted a pre-vote to a lower id since its own request. Two requests
+   * that cross are both granted, and their candidates would split the vote.
+   */
+  private boolean preVoteAbandoned;
+
   private long sentCommitIndex;
   private boolean proposalRefused;
 
@@ -276,7 +282,8 @@ final class RaftDriver implements Transport, StateMachine {
       // MicroRaft ignores this term, and peers that support only this log never campaign to show
       // it.
       node.toFollower(message.getTerm());
-    } else if (isSupportable(message)) {
+    } else if (isSupportable(message)
+        && !(message instanceof PreVoteResponse && preVoteAbandoned)) {
       node.handle(message);
     }
   }
@@ -418,7 +425,11 @@ final class RaftDriver implements Transport, StateMachine {
     if (!isSupportable(message) || (message instanceof PreVoteRequest && !mayStartElection())) {
       return;
     }
-    if (message instanceof VoteResponse response && response.isGranted()) {
+    if (message instanceof PreVoteRequest) {
+      preVoteAbandoned = false;
+    } else if (message instanceof PreVoteResponse response && response.isGranted()) {
+      preVoteAbandoned |= ReplicaEndpoint.getReplicaId(target) < context.getConfig().replicaId();
+    } else if (message instanceof VoteResponse response && response.isGranted()) {
       earliestElectionUs =
           context.getNowUs() + ELECTION_TIMEOUT_MS * 1000 + scheduler.getVoteDurationUs();
     }
