@@ -45,7 +45,8 @@ final class MessageBatcher {
     }
   }
 
-  private void submitWrites() {
+  /** Hands the queued messages to the I/O threads now. */
+  void submitWrites() {
     connectionsByWorker.forEach(
         (worker, connections) -> {
           try {

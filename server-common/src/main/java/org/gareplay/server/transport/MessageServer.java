@@ -31,6 +31,12 @@ public final class MessageServer implements AutoCloseable {
   /** What 200 edges send while the loop reads a round of backlog from every publisher. */
   private static final int EDGE_BATCH_SIZE = 2048;
 
+  /**
+   * Such a message is video, and its encryption outweighs waking a thread. It must not wait while
+   * the loop encrypts and replicates the segment's other renditions.
+   */
+  private static final int MIN_URGENT_BYTES = 4096;
+
   private final Map<Role, String> tokens = new EnumMap<>(Role.class);
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
   private final MessageHandler handler;
@@ -84,6 +90,9 @@ public final class MessageServer implements AutoCloseable {
     Connection connection = connections.get(connectionId);
     if (connection != null && connection.getRole() == Role.EDGE && loop.inEventLoop()) {
       batcher.addMessage(connection, new OutboundMessage(message));
+      if (message.length >= MIN_URGENT_BYTES) {
+        batcher.submitWrites();
+      }
     } else if (connection != null) {
       connection.sendMessage(message);
     }
