@@ -31,8 +31,6 @@ final class CrowdWorker {
   /** With two connections per phone, a process needs fewer than 20,000 file descriptors. */
   static final int MAX_PHONE_COUNT = 8000;
 
-  private static final long SAMPLE_INTERVAL_US = 5_000_000;
-
   /** Each phone starts at a random time within this. */
   private static final long ARRIVAL_US = 10_000_000;
 
@@ -155,7 +153,7 @@ final class CrowdWorker {
       long nowUs = ServerClock.getNowUs();
       running = nowUs < run.getEndUs();
       if (nowUs >= sampleDueUs) {
-        sampleDueUs += SAMPLE_INTERVAL_US;
+        sampleDueUs += MatchClockEstimator.INTERVAL_US;
         recordSamples(firstBlock);
       }
       for (int count = verifications.size(); count > 0; count--) {

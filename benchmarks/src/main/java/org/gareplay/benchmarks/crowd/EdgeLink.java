@@ -75,7 +75,6 @@ final class EdgeLink {
     if (outbox.size() > MAX_QUEUED_MESSAGE_COUNT) {
       outbox.remove();
     }
-    flushOutbox();
   }
 
   ConnectionState getState() {
@@ -85,14 +84,15 @@ final class EdgeLink {
     return messageReceived ? ConnectionState.ESTABLISHED : ConnectionState.ACCEPTED;
   }
 
-  private void flushOutbox() {
+  /** Like the client's writer thread, it sends the messages of one event in one TLS record. */
+  void flushOutbox() {
     Channel target = securedChannel;
-    if (target != null) {
+    if (target != null && !outbox.isEmpty()) {
+      ByteBuf frames = target.alloc().buffer();
       for (byte[] message; (message = outbox.poll()) != null; ) {
-        ByteBuf frame = target.alloc().buffer(Integer.BYTES + message.length);
-        target.write(frame.writeInt(message.length).writeBytes(message), target.voidPromise());
+        frames.writeInt(message.length).writeBytes(message);
       }
-      target.flush();
+      target.writeAndFlush(frames, target.voidPromise());
     }
   }
 

@@ -57,6 +57,9 @@ final class LightEdge implements EdgeHost {
 
     /** Each edge retains minutes of manifests, and 200 copies of them would fill the heap. */
     private final Map<ByteBuffer, OriginMessage.Records> recordsByBytes = new ConcurrentHashMap<>();
+
+    /** The same holds for their caches of video. */
+    private final Map<Long, OriginMessage.Generation> generationsById = new ConcurrentHashMap<>();
   }
 
   private final int edgeId;
@@ -138,6 +141,7 @@ final class LightEdge implements EdgeHost {
                 info.getSymbolCount(),
                 info.id()));
       }
+      message = shared.generationsById.computeIfAbsent(info.id(), id -> generation);
     } else if (message instanceof OriginMessage.Records records) {
       message = shared.recordsByBytes.computeIfAbsent(ByteBuffer.wrap(bytes), key -> records);
     }

@@ -141,6 +141,7 @@ final class LightPhone implements PhoneHost {
     if (duty != null) {
       duty.onTimer();
     }
+    linksByEdgeId.values().forEach(EdgeLink::flushOutbox);
     if (timer.getNextTimerUs() < scheduledUs) {
       if (scheduledTimer != null) {
         scheduledTimer.cancel(false);

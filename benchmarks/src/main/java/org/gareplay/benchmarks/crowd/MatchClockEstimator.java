@@ -12,6 +12,11 @@ final class MatchClockEstimator {
   /** Match time minus local time is at least {@code offsetUs}, and at most a round trip more. */
   record Sample(long offsetUs, long roundTripUs) {}
 
+  static final long INTERVAL_US = 5_000_000;
+
+  /** Of two clocks that are each within 100 ppm, in one interval. */
+  private static final long MAX_DRIFT_US = INTERVAL_US / 5000;
+
   private static final Sample NONE = new Sample(Long.MIN_VALUE, 0);
 
   private volatile Sample best = NONE;
@@ -29,15 +34,13 @@ final class MatchClockEstimator {
     best = sample.offsetUs > best.offsetUs ? sample : best;
   }
 
-  /**
-   * Forgets the samples before the interval that ends, because two hosts' clocks drift. Returns the
-   * interval's best, if it has any.
-   */
+  /** Ages the estimate by {@link #INTERVAL_US}, and returns it if the interval had a sample. */
   synchronized Optional<Sample> endInterval() {
     if (bestOfInterval.equals(NONE)) {
       return Optional.empty();
     }
-    best = bestOfInterval;
+    Sample aged = new Sample(best.offsetUs - MAX_DRIFT_US, best.roundTripUs + 2 * MAX_DRIFT_US);
+    best = aged.offsetUs > bestOfInterval.offsetUs ? aged : bestOfInterval;
     bestOfInterval = NONE;
     return Optional.of(best);
   }
