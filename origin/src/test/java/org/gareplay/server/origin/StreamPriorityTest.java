@@ -2,7 +2,9 @@ package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.server.origin.entry.Command;
@@ -85,6 +87,26 @@ class StreamPriorityTest extends ThreeReplicaFixture {
         .subList(0, 3)
         .forEach(node -> node.concurrentSyncCount = FileDisk.SYNC_THREAD_COUNT);
     shouldKeepTheLeaderAndTheTopStreamIfDisksSyncTooFewFiles(12_000);
+  }
+
+  /** A replica that has just started is slow until it has compiled its code. */
+  @Test
+  void shouldSaveABacklogAtFullSpeedAfterASlowFirstCommit() {
+    List<VirtualCluster.Node> all = new ArrayList<>(publishers);
+    IntStream.range(0, 12).forEach(index -> all.add(cluster.addPublisher("s" + index, 100)));
+    cluster.advanceMs(1000);
+    all.forEach(node -> cluster.setIsolated(node.id, true));
+    cluster.advanceMs(8000);
+    cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 100_000);
+    all.forEach(node -> cluster.setIsolated(node.id, false));
+    cluster.advanceMs(400);
+    cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 5000);
+
+    int elapsedMs = 0;
+    while (all.stream().anyMatch(node -> node.nodePublisher.getSpooledSegmentCount() > 2)) {
+      cluster.advanceMs(100);
+      assertThat(elapsedMs += 100).isLessThanOrEqualTo(1000);
+    }
   }
 
   @Test

@@ -280,7 +280,7 @@ final class VirtualCluster implements AutoCloseable {
   /** The capture number of each prefix of each segment; a publisher's crash truncates a segment. */
   final Map<Sha256, Integer> captureNumbers = new HashMap<>();
 
-  final boolean[][] cutLinks = new boolean[8][8];
+  final boolean[][] cutLinks = new boolean[32][32];
   final MessageDigest trafficDigest = Sha256.createDigest();
   final SplittableRandom random;
   RecordingEdge edge;

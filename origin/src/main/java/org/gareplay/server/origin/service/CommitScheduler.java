@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Disks and links serve segments in arrival order, so a rank takes effect only by keeping lower
  * ranks out of those queues. While a stream is delayed, all streams below it share one segment in
- * flight. Their limit then grows with time, until that stream is delayed again.
+ * flight. Their limit then grows with time and with quick commits, until that stream is delayed
+ * again.
  */
 final class CommitScheduler {
   /**
@@ -37,6 +38,9 @@ final class CommitScheduler {
 
   /** The limit of the lower ranks grows by 250 kB per second. */
   private static final int LIMIT_GROWTH_US_PER_BYTE = 4;
+
+  /** Twice this still ends before the next of the shortest segments does. */
+  private static final long QUICK_COMMIT_US = 100_000;
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
@@ -67,6 +71,7 @@ final class CommitScheduler {
       while (replicatingBytes < limitBytes && hasDueSegment(session)) {
         CompleteSegment segment = session.waiting.remove();
         session.replicating.add(segment);
+        session.replicationStartsUs.add(context.getNowUs());
         SegmentBuilder.Result result = segment.result();
         replicatingBytes += segment.getCostBytes();
         result.replicateContents(
@@ -79,6 +84,19 @@ final class CommitScheduler {
           Math.min(
               limitBytes - session.getReplicatingBytes(),
               1 + (context.getNowUs() - session.delayedAtUs) / LIMIT_GROWTH_US_PER_BYTE);
+    }
+  }
+
+  /**
+   * Ends the replication of the oldest segment of {@code owner}. A quick commit shows that the
+   * queues are short, so the limits then double with each round trip, as in TCP's slow start.
+   */
+  void endReplication(PublisherSession owner, Collection<PublisherSession> sessions) {
+    CompleteSegment segment = owner.replicating.remove();
+    owner.published.add(segment);
+    if (context.getNowUs() - owner.replicationStartsUs.remove() <= QUICK_COMMIT_US) {
+      long creditUs = (long) segment.getCostBytes() * LIMIT_GROWTH_US_PER_BYTE;
+      sessions.forEach(session -> session.delayedAtUs -= creditUs);
     }
   }
 

@@ -294,7 +294,7 @@ public final class IngestService {
     for (PublisherSession session : arbiter.getSessions()) {
       CompleteSegment oldest = session.replicating.peek();
       if (oldest != null && oldest.result().segment().getId().equals(segment)) {
-        session.published.add(session.replicating.remove());
+        scheduler.endReplication(session, arbiter.getSessions());
       }
     }
     startReplication();

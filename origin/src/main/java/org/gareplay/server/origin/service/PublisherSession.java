@@ -29,13 +29,18 @@ final class PublisherSession {
   /** Published segments whose acknowledgements wait until their deadlines are final. */
   final ArrayDeque<CompleteSegment> published = new ArrayDeque<>();
 
+  /** When each of {@link #replicating} started to replicate, in local time. */
+  final ArrayDeque<Long> replicationStartsUs = new ArrayDeque<>();
+
   Client client;
   boolean onBackup;
 
   /** {@link MatchTimeService#getServedUs} at the publisher's last message. */
   long heardAtUs;
 
-  /** The last local time at which overload delayed this stream. */
+  /**
+   * The last local time at which overload delayed this stream, less the credit of quick commits.
+   */
   long delayedAtUs = Long.MIN_VALUE / 2;
 
   long nextSequence = NO_SEQUENCE;
