@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
@@ -36,6 +37,12 @@ public final class MessageServer implements AutoCloseable {
    * the loop encrypts and replicates the segment's other renditions.
    */
   private static final int MIN_URGENT_BYTES = 4096;
+
+  /**
+   * Each reads up to 64 KiB. With Netty's 16, one round of 16 publishers' backlog would take 150
+   * ms, and edges would give up on the leader.
+   */
+  private static final int PUBLISHER_READS_PER_POLL = 2;
 
   private final Map<Role, String> tokens = new EnumMap<>(Role.class);
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
@@ -129,6 +136,10 @@ public final class MessageServer implements AutoCloseable {
             channel.pipeline().addLast(new FrameEncoder());
             EventLoops.moveChannel(channel, edgeWorkers, () -> acceptPeer(channel, connection));
           } else {
+            if (token.getKey() == Role.PUBLISHER) {
+              MaxMessagesRecvByteBufAllocator reads = channel.config().getRecvByteBufAllocator();
+              reads.maxMessagesPerRead(PUBLISHER_READS_PER_POLL);
+            }
             acceptPeer(channel, connection);
           }
           return connection;
