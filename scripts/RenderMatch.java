@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Renders the built-in video: a periodic football scene from two cameras. Run {@code java
+ * Renders the built-in video: a periodic football scene from four cameras. Run {@code java
  * scripts/RenderMatch.java} in the repository root; it needs ffmpeg. Coordinates are metres from
  * the centre spot.
  */
@@ -52,6 +52,16 @@ public final class RenderMatch {
     }
   }
 
+  /** A camera that looks at {@code target}, shifted by {@code panShare} of the ball's x. */
+  private record View(String name, Point position, Point target, double panShare, double focalLength) {}
+
+  private static final List<View> VIEWS =
+      List.of(
+          new View("main", new Point(14, -62, 24), new Point(0, 2, 0), 0.8, 1150),
+          new View("goal", new Point(67, -5, 7), new Point(36, 2, 0), 0, 800),
+          new View("corner", new Point(66, -48, 11), new Point(20, 2, 0), 0.5, 1100),
+          new View("wide", new Point(0, -85, 70), new Point(0, 0, 0), 0, 780));
+
   private record Player(Point position, Color shirt, double stride) {}
 
   private final Graphics2D graphics;
@@ -61,35 +71,35 @@ public final class RenderMatch {
   private final double tilt;
   private final double focalLength;
 
-  private RenderMatch(Graphics2D graphics, double timeS, boolean goalView) {
+  private RenderMatch(Graphics2D graphics, double timeS, View view) {
     this.graphics = graphics;
     this.timeS = timeS;
     double focusX = 0;
     for (int index = -20; index <= 20; index++) {
       focusX += getBallPosition(timeS + index / 15.0).x / 41;
     }
-    camera = goalView ? new Point(67, -5, 7) : new Point(14, -62, 24);
-    Point direction = (goalView ? new Point(36, 2, 0) : new Point(focusX * 0.8, 2, 0)).subtract(camera);
+    camera = view.position;
+    Point direction = new Point(view.target.x + view.panShare * focusX, view.target.y, 0).subtract(camera);
     yaw = Math.atan2(direction.x, direction.y);
     tilt = Math.atan2(direction.z, Math.hypot(direction.x, direction.y));
-    focalLength = goalView ? 800 : 1150;
+    focalLength = view.focalLength;
   }
 
   public static void main(String[] arguments) throws Exception {
     System.setProperty("java.awt.headless", "true");
-    for (String view : List.of("main", "goal")) {
+    for (View view : VIEWS) {
       String command =
           "ffmpeg -v error -y -f rawvideo -pix_fmt bgr24 -s %dx%d -r 30 -i pipe:0 -f lavfi -i %s"
                   .formatted(WIDTH, HEIGHT, CROWD_NOISE)
-              + buildOutput(view + "-high", WIDTH, 33, "anull")
-              + buildOutput(view + "-medium", 640, 33, "volume=0")
-              + buildOutput(view + "-low", 416, 32, "volume=0");
+              + buildOutput(view.name + "-high", WIDTH, 33, "anull")
+              + buildOutput(view.name + "-medium", 640, 33, "volume=0")
+              + buildOutput(view.name + "-low", 416, 32, "volume=0");
       Process ffmpeg =
           new ProcessBuilder(command.split(" ")).redirectError(ProcessBuilder.Redirect.INHERIT).start();
       BufferedImage image = new BufferedImage(WIDTH, HEIGHT, BufferedImage.TYPE_3BYTE_BGR);
       try (OutputStream frames = ffmpeg.getOutputStream()) {
         for (int frame = 0; frame < PERIOD_S * 30; frame++) {
-          new RenderMatch(image.createGraphics(), frame / 30.0, view.equals("goal")).drawFrame();
+          new RenderMatch(image.createGraphics(), frame / 30.0, view).drawFrame();
           frames.write(((DataBufferByte) image.getRaster().getDataBuffer()).getData());
         }
       }

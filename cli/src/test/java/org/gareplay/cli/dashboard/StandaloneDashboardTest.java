@@ -182,9 +182,11 @@ class StandaloneDashboardTest {
     startEdge(venue);
     BuiltInCamera camera =
         new BuiltInCamera(BuiltInCamera.View.MAIN, new StreamFormat(200, 2000, List.of(800)));
-    resources
-        .addResource(new DemoCamera(venue, keys, "main", camera, directory.resolve("spool")))
-        .awaitFirstSegment();
+    DemoCamera publisher =
+        resources.addResource(
+            new DemoCamera(venue, keys, "main", camera, directory.resolve("spool")));
+    publisher.startCapture();
+    publisher.awaitFirstSegment();
     browser = resources.addResource(new TestBrowser());
   }
 

@@ -107,6 +107,7 @@ class CachedReplayBenchmark implements PhoneListener {
               scenario.streams().get(0).name(),
               new BuiltInCamera(BuiltInCamera.View.MAIN, scenario.streams().get(0).getFormat()),
               directory.resolve("spool"))) {
+        camera.startCapture();
         camera.awaitFirstSegment();
         awaitCachedSegments();
         for (var timer : timers.entrySet()) {

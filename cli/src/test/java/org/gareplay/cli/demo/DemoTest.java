@@ -78,6 +78,11 @@ class DemoTest {
 
       assertThat(dashboard.locator("#health")).hasText("Healthy");
 
+      dashboard.click("text=Replay the goal");
+      assertThat(dashboard.locator("#toast"))
+          .hasText("The goal is published, and 10 phones request it.");
+      assertThat(fanPage.locator(".replay .angle-count")).hasText("4 angles");
+
       dashboard.click("text=Kill heads");
       assertThat(dashboard.locator("#toast")).hasText("3 head(s) crashed, for 15 s.");
       assertThat(dashboard.locator("#seat-map .offline")).hasCount(3);
@@ -88,7 +93,7 @@ class DemoTest {
       assertThat(dashboard.locator("#signing-key")).hasText("Signing key 1");
       // The switch restarts the fan's phone, which the scenario subscribes to the first camera.
       assertThat(dashboard.locator("#streams b"))
-          .hasText(new String[] {"Main camera", "Behind the goal"});
+          .hasText(new String[] {"Main camera", "Behind the goal", "Corner", "Wide"});
       fanPage.locator("#cameras button").last().click();
       assertThat(fanPage.locator("#cameras button").last()).hasAttribute("aria-pressed", "true");
       dashboard.click("text=Switch to flooding");
@@ -110,7 +115,7 @@ class DemoTest {
           () -> (boolean) fanPage.evaluate("frameCount > 300"),
           new Page.WaitForConditionOptions().setTimeout(90_000));
 
-      for (int rank = 0; rank < 2; rank++) {
+      for (int rank = 0; rank < 4; rank++) {
         Locator row = dashboard.locator("#streams li").nth(rank);
         row.locator("button:text-is('Stop')").click();
         assertThat(row).containsText("stopped");
@@ -221,7 +226,7 @@ class DemoTest {
       dashboard.click("#published-clips button:text-is('Withdraw')");
       assertThat(fanPage.locator(".replay")).hasCount(0);
       cameras.nth(1).locator("button:text-is('Stop')").click();
-      assertThat(fanPage.locator("#cameras button")).hasCount(1);
+      assertThat(fanPage.locator("#cameras button")).hasCount(3);
       cameras.first().getByText("Cut last 10 s").click();
       fanPage.waitForResponse("**/clips/*/next*", () -> fanPage.click(".replay"));
 

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the dashboard can also see and do when the phones and the radio are emulated. */
 public interface EmulatedVenue {
-  /** The dashboard's fault buttons. */
+  /** The dashboard's buttons for the emulation. */
   enum Action {
+    REPLAY_GOAL,
     KILL_HEADS,
     ADD_INTERFERENCE,
     KILL_EDGE,

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
@@ -17,13 +16,13 @@ import org.gareplay.server.transport.VenueFile;
 public final class DemoCamera implements AutoCloseable {
   private static final int PUBLICATION_TIMEOUT_S = 60;
   private static final Map<String, String> TITLES =
-      Map.of("main", "Main camera", "goal", "Behind the goal");
+      Map.of("main", "Main camera", "goal", "Behind the goal", "corner", "Corner", "wide", "Wide");
 
   private final String streamName;
   private final BuiltInCamera camera;
   private final PublisherClient publisher;
   private final CountDownLatch firstSegmentSaved = new CountDownLatch(1);
-  private final CompletableFuture<Boolean> captureEnded = new CompletableFuture<>();
+  private final Thread captureThread;
 
   public DemoCamera(
       VenueFile venue,
@@ -43,7 +42,11 @@ public final class DemoCamera implements AutoCloseable {
             spoolDirectory,
             manifest -> firstSegmentSaved.countDown(),
             created -> created.setTitle(TITLES.getOrDefault(streamName, "")));
-    new Thread(this::publishChunks, "camera-" + streamName).start();
+    captureThread = new Thread(this::publishChunks, "camera-" + streamName);
+  }
+
+  public void startCapture() {
+    captureThread.start();
   }
 
   public void awaitFirstSegment() throws IOException, InterruptedException {
@@ -64,15 +67,17 @@ public final class DemoCamera implements AutoCloseable {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } finally {
-      captureEnded.complete(true);
     }
   }
 
   @Override
   public void close() {
     camera.close();
-    captureEnded.join();
+    try {
+      captureThread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     publisher.close();
   }
 }

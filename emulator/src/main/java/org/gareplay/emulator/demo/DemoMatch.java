@@ -2,9 +2,11 @@ package org.gareplay.emulator.demo;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gareplay.emulator.realtime.Emulation;
@@ -13,6 +15,7 @@ import org.gareplay.emulator.realtime.Snapshot;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.dashboard.EmulatedVenue;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.transport.KeyDirectory;
@@ -24,9 +27,13 @@ public final class DemoMatch {
       """
       {"layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
        "streams": [{"name": "main", "mbps": 4, "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4],
-                    "segment_ms": 200, "audience": 0.8},
+                    "segment_ms": 200, "audience": 0.6},
                    {"name": "goal", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
-                    "segment_ms": 200, "audience": 0.2}]}
+                    "segment_ms": 200, "audience": 0.2},
+                   {"name": "corner", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
+                    "segment_ms": 200, "audience": 0.1},
+                   {"name": "wide", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
+                    "segment_ms": 200, "audience": 0.1}]}
       """;
 
   private static final int FULL_SIZE_CORE_COUNT = 4;
@@ -35,6 +42,7 @@ public final class DemoMatch {
 
   private final Scenario scenario;
   private final Emulation emulation;
+  private final DemoGoal goal;
 
   /** Returns once every camera has published. Closing {@code resources} ends the match. */
   public DemoMatch(Scenario scenario, KeyDirectory keys, Path directory, ResourceStack resources)
@@ -51,18 +59,27 @@ public final class DemoMatch {
                     /* interactive= */ true,
                     EmulationOptions.Network.createLoopback(keys))));
     BuiltInCamera.View[] views = BuiltInCamera.View.values();
-    for (int index = 0; index < scenario.streams().size(); index++) {
-      StreamSettings stream = scenario.streams().get(index);
-      // Streams are ranked in the order of their first segments.
-      resources
-          .addResource(
+    List<DemoCamera> cameras = new ArrayList<>();
+    for (StreamSettings stream : scenario.streams()) {
+      cameras.add(
+          resources.addResource(
               new DemoCamera(
                   emulation.getVenue(),
                   keys,
                   stream.name(),
-                  new BuiltInCamera(views[index % views.length], stream.getFormat()),
-                  directory.resolve("spool-" + index)))
-          .awaitFirstSegment();
+                  new BuiltInCamera(views[cameras.size() % views.length], stream.getFormat()),
+                  directory.resolve("spool-" + cameras.size()))));
+    }
+    // All angles show the same instant only if the cameras start together.
+    OriginApiClient api = new OriginApiClient(emulation.getVenue(), keys);
+    goal = new DemoGoal(emulation, api, Instant.now());
+    cameras.forEach(DemoCamera::startCapture);
+    for (DemoCamera camera : cameras) {
+      camera.awaitFirstSegment();
+    }
+    if (!cameras.isEmpty()) {
+      List<String> names = scenario.streams().stream().map(StreamSettings::name).toList();
+      api.sendRequest("PUT", "streams/order", Map.of("names", names));
     }
   }
 
@@ -81,7 +98,7 @@ public final class DemoMatch {
   }
 
   public EmulatedVenue createDashboardVenue() throws IOException {
-    return new DemoVenue(emulation);
+    return new DemoVenue(emulation, goal);
   }
 
   /** Waits for the end of the scenario, and reports each failure of the emulation once. */

@@ -43,10 +43,12 @@ final class DemoVenue implements EmulatedVenue {
           false);
 
   private final Emulation emulation;
+  private final DemoGoal goal;
   private final StatusClient statusClient;
   private final Deque<ChannelTotals> recentTotals = new ArrayDeque<>();
 
-  DemoVenue(Emulation emulation) throws IOException {
+  DemoVenue(Emulation emulation, DemoGoal goal) throws IOException {
+    this.goal = goal;
     statusClient = new StatusClient(emulation.getVenue(), emulation.getKeys());
     this.emulation = emulation;
   }
@@ -78,6 +80,7 @@ final class DemoVenue implements EmulatedVenue {
   @Override
   public String runAction(Action action) throws InterruptedException {
     return switch (action) {
+      case REPLAY_GOAL -> replayGoal();
       case KILL_HEADS ->
           crashNodes("head", Map.of("role", "head", "count", 3), this::listPhoneLiveness);
       case KILL_EDGE ->
@@ -97,6 +100,14 @@ final class DemoVenue implements EmulatedVenue {
       case USE_FLOODING -> switchProtocol(ProtocolKind.FLOOD);
       case USE_GAREPLAY -> switchProtocol(ProtocolKind.GAREPLAY);
     };
+  }
+
+  private String replayGoal() {
+    try {
+      return "The goal is published, and " + goal.replayGoal() + " phones request it.";
+    } catch (IOException e) {
+      return "The goal was not published: " + e.getMessage();
+    }
   }
 
   private String switchProtocol(ProtocolKind protocol) {

@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.Frame;
@@ -198,6 +200,21 @@ public final class Harness implements TransmitListener, Closeable {
     Range atS = new Range(nowS + event.atS().min(), nowS + event.atS().max());
     eventRunner.addEvent(
         new ScenarioEvent(atS, event.action(), event.target(), event.durationS(), event.label()));
+  }
+
+  /**
+   * Has the running phones that {@code filter} accepts play a clip that is not the scenario's, and
+   * returns their count. The report does not score it.
+   */
+  public int requestClip(String clipName, IntPredicate filter) {
+    int[] phones =
+        IntStream.range(0, context.phones.size())
+            .filter(filter.and(phone -> context.phones.get(phone).isRunning()))
+            .toArray();
+    for (int phone : phones) {
+      context.driver.sendCommand(phone, new PhoneCommand.RequestClip(clipName));
+    }
+    return phones.length;
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.gareplay.client.GaReplayClient;
@@ -149,6 +150,11 @@ public final class Emulation implements AutoCloseable {
     ScenarioEvent event =
         scenario.withValues(Map.of("events", "[" + eventJson + "]")).events().get(0);
     runOnLoop(() -> medium.injectEvent(event));
+  }
+
+  /** Has the running phones that {@code filter} accepts play a clip, and returns their count. */
+  public int requestClip(String clipName, IntPredicate filter) {
+    return callOnLoop(() -> medium.requestClip(clipName, filter));
   }
 
   /** Restarts all phones and edges with another protocol. */

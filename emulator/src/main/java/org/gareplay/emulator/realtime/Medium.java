@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.harness.Harness;
@@ -131,6 +132,10 @@ final class Medium implements TowerListener {
 
   void injectEvent(ScenarioEvent event) {
     harness.injectEvent(event);
+  }
+
+  int requestClip(String clipName, IntPredicate filter) {
+    return harness.requestClip(clipName, filter);
   }
 
   void restartWithProtocol(ProtocolKind protocol) {

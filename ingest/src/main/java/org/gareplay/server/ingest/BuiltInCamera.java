@@ -21,8 +21,16 @@ public final class BuiltInCamera implements Camera {
   /** A camera position. */
   public enum View {
     MAIN,
-    GOAL
+    GOAL,
+    CORNER,
+    WIDE
   }
+
+  /** The video repeats after this. */
+  public static final Duration LOOP_DURATION = Duration.ofSeconds(16);
+
+  /** The time of the goal within the loop. */
+  public static final Duration GOAL_TIME = Duration.ofSeconds(9);
 
   /** The files' key-frame interval. */
   private static final int FILE_GOP_MS = 1000;
