@@ -80,11 +80,23 @@ In the first two bold rows, the origin published the popular uploads 1.7 to 4.3 
 On the slow radio the cameras alone exceed the channel; without the push it gave 0.928 and 4,116 ms.
 `old-replays.json` starts after 579 and 1,192 ms on seeds 1 and 2 (862 and 1,378 before the cuts' change), and `one-replay.json` after 736 (743), at the same bitrates.
 
+## An edge that crashes
+
+The guess was that a push needs a second pass or a longer lead. The cause was simpler: a block between two edges never got the generations of that time,
+although its new edge catches up on live video. Pushed generations now stay in a window of 2 s too. On a stand of 210 phones with four cameras and two uploads:
+
+| Seed; the crash | Stall share, before | After | Live motion, before | After |
+|---|---|---|---|---|
+| 1; 16.2 s | 0.096 | 0 | 0.996 | 0.992 |
+| 2; 17.1 s | 0.019 | 0.006 | 0.994 | 0.998 |
+| 3; 18.0 s | 0.097 | 0 | 0.958 | 0.977 |
+
+With exact ranks instead of `--payload count`, the stall shares after are 0, 0 and **0.058**, and seed 3 has a live motion of **0.879**: its channel was already overloaded before the crash. `ReplayFaultTest` has seed 1.
+With one camera and spare airtime, three seeds had no stall either way. Live video still freezes for up to 2 s on a full channel, which has no airtime to catch up.
+
 ## Cost, and what remains
 
 - A zone has one pass of a clip at a time. Phones that lack its start during a long push use requests.
-- A push does not go back. When an edge crashes, all viewers lack part of the same segments, and many stall. A second pass beside the first, or a longer lead, may fix that; neither is tried.
 - Viewers time their requests from the scenario's `at_s`, but the origin publishes an upload 0.2 to 4 s later. The scored start includes that.
 - The push of a moment's other angles has only unit tests, because scenarios have no moments.
 - Requests remain for rare clips, phones without a tower link and recovery. So does live video's yield to them, now only to recovery and to clips that are late.
-- The demo still has two cameras and no goal.
