@@ -91,7 +91,7 @@ although its new edge catches up on live video. Pushed generations now stay in a
 | 2; 17.1 s | 0.019 | 0.006 | 0.994 | 0.998 |
 | 3; 18.0 s | 0.097 | 0 | 0.958 | 0.977 |
 
-With exact ranks instead of `--payload count`, the stall shares after are 0, 0 and **0.058**, and seed 3 has a live motion of **0.879**: its channel was already overloaded before the crash. `ReplayFaultTest` has seed 1.
+With exact ranks instead of `--payload count`, the stall shares after are 0, 0 and **0.058**, and seed 3 has a live motion of **0.879**: its channel was already overloaded before the crash. Seed 1 then has no stall before the change either.
 With one camera and spare airtime, three seeds had no stall either way. Live video still freezes for up to 2 s on a full channel, which has no airtime to catch up.
 
 ## Cost, and what remains
