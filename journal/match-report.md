@@ -51,5 +51,10 @@ Generated records of three hours, 1,000 blocks, 10 stands and 20 edges in one pr
 An edge writes and syncs one file a second on its own thread, and does one hash lookup and one sum per status. Neither was timed.
 
 - Phones should send cumulative counts, or keep them until the edge has answered. That closes the last row above.
-- Plays per replay and the delay on the screen need new fields in `PlaybackReport`. An edge sees only the requests that no cache or neighbour answers.
 - An edge's records have no second copy, and nothing deletes those of old matches.
+
+## Plays and delay
+
+An edge sees only the requests that no cache or neighbour answers, so phones report both: two bytes for the mean delay, and four per replay that started.
+Treating a replay as one more stream would have needed no new field, but a report covers one stream, so a goal would have cost a further status per viewer.
+The counts travel inside `Viewing`, and so share the rules for late and repeated reports.

@@ -87,7 +87,11 @@ final class BaselinePlayout {
       listener.onSegmentPlayed(
           stream, nextNumber, outcome, bytes == null ? new byte[0] : bytes, nowUs);
       streamId = manifest == null ? streamId : manifest.segment().streamId();
-      playback.addOutcome(streamId, outcome, bytes == null ? 0 : bytes.length);
+      long delayMs =
+          manifest == null
+              ? 0
+              : (nowUs + clockOffsetUs) / 1000 - manifest.capturedAtMs() + manifest.durationMs();
+      playback.addOutcome(streamId, outcome, bytes == null ? 0 : bytes.length, delayMs);
       manifestsByNumber.remove(nextNumber++);
       deadlineMs += Manifest.NOMINAL_DURATION_MS;
       needsManifest = manifest == null;

@@ -1,5 +1,8 @@
 package org.gareplay.emulator.simulate;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
@@ -17,6 +21,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.dashboard.report.MatchReport;
+import org.gareplay.server.dashboard.report.MatchReport.Replay;
 import org.gareplay.server.dashboard.report.ReportBuilder;
 import org.gareplay.server.edge.audience.AudienceRecorder;
 import org.gareplay.server.edge.audience.AudienceStore;
@@ -65,6 +70,9 @@ class MatchReportSimulationTest extends SimulationFixture {
             """
       streams=[{'name':'main','mbps':0.1,'audience':0.7},{'name':'goal','mbps':0.1,'audience':0.3}]""",
             """
+      clips=[{'name':'save','at_s':62,'from':{'stream':'main','first':20,'last':22},'audience':0.8},
+             {'name':'upload','at_s':240,'duration_s':4,'audience':1}]""",
+            """
       events=[{'at_s':65,'duration_s':20,'action':'crash','target':{'role':'edge','count':1}},
               {'at_s':128,'duration_s':20,'action':'crash','target':{'role':'origin_leader'}},
               {'at_s':183,'duration_s':20,'action':'crash','target':{'role':'head'}},
@@ -88,6 +96,14 @@ class MatchReportSimulationTest extends SimulationFixture {
                     stand,
                     history,
                     played -> STANDS.get(played.phone() / PHONES_PER_STAND).equals(stand.name())));
+    assertThat(report.replays().stream().collect(toMap(Replay::name, Replay::plays)))
+        .hasSize(2)
+        .isEqualTo(
+            readEvents(HistoryEvent.Fetched.class).stream()
+                .filter(fetched -> fetched.source().isClip() && fetched.segment() == 0)
+                .collect(groupingBy(fetched -> fetched.source().name(), counting())));
+    assertThat(report.total().figures().delayMs())
+        .isCloseTo(computeDelayMs(history), withinPercentage(2));
     assertThat(report.missing()).singleElement().asString().contains("has no record");
     assertThat(report.incidents().toString()).contains("No video from the camera");
   }
@@ -109,6 +125,25 @@ class MatchReportSimulationTest extends SimulationFixture {
     assertThat(wholeShare).isLessThan(0.85);
     assertThat(buildReport().total().figures().motionShare())
         .isCloseTo(wholeShare, withinPercentage(2));
+  }
+
+  /** Returns the mean time from the start of a segment's capture to its picture. */
+  private double computeDelayMs(List<Played> history) throws IOException {
+    Map<String, Long> endsUs =
+        readEvents(HistoryEvent.Captured.class).stream()
+            .collect(
+                toMap(
+                    captured -> captured.stream() + "/" + captured.segment(),
+                    HistoryEvent::timeUs));
+    return history.stream()
+        .filter(played -> played.outcome() != Outcome.SKIPPED)
+        .mapToDouble(
+            played ->
+                2000
+                    + (played.timeUs() - endsUs.get(played.stream() + "/" + played.segment()))
+                        / 1e3)
+        .average()
+        .orElseThrow();
   }
 
   private MatchReport buildReport() throws IOException {

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param viewing by camera name and block
  * @param lateViewing what phones reported late, which {@code viewing} does not include
  * @param unsettledReportIds all counted reports whose confirmation may have been lost
- * @param titles by camera name
+ * @param titles by camera name, and by {@link #REPLAY_PREFIX} and clip name
  * @param stalledCameras the venue's cameras whose next segment is overdue now
  * @param towerBytes all bytes sent to phones
  */
@@ -24,6 +24,15 @@ public record AudienceSample(
     long towerBytes) {
   /** No stream can have this name. */
   public static final String FAN_CAMERAS = "(fans)";
+
+  /** The camera of a report that has only replays. */
+  public static final String NO_CAMERA = "";
+
+  /**
+   * No stream's name starts with this. All unpinned clips of fans have the name {@link
+   * #FAN_CAMERAS}.
+   */
+  public static final String REPLAY_PREFIX = "replay/";
 
   public static final AudienceSample NONE =
       new AudienceSample(

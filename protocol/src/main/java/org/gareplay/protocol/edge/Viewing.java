@@ -1,10 +1,15 @@
 package org.gareplay.protocol.edge;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
- * The playback of live video, summed over phones. Durations are by outcome.
+ * Playback, summed over phones. Durations are of live video, by outcome.
  *
  * @param playedBytes the size of the full and reduced segments
- * @param weightedDelaySum each watched millisecond times its scheduled delay in milliseconds
+ * @param weightedDelaySum each watched millisecond times its delay in milliseconds
+ * @param playCounts the started replays, by their keys in {@link AudienceSample#titles}
  */
 public record Viewing(
     long fullMs,
@@ -12,17 +17,25 @@ public record Viewing(
     long keyOnlyMs,
     long skippedMs,
     long playedBytes,
-    long weightedDelaySum) {
-  public static final Viewing NONE = new Viewing(0, 0, 0, 0, 0, 0);
+    long weightedDelaySum,
+    Map<String, Long> playCounts) {
+  public static final Viewing NONE = new Viewing(0, 0, 0, 0, 0, 0, Collections.emptyMap());
 
   public Viewing addViewing(Viewing other) {
+    Map<String, Long> sums = other.playCounts.isEmpty() ? playCounts : new HashMap<>(playCounts);
+    other.playCounts.forEach((key, count) -> sums.merge(key, count, Long::sum));
     return new Viewing(
         fullMs + other.fullMs,
         reducedMs + other.reducedMs,
         keyOnlyMs + other.keyOnlyMs,
         skippedMs + other.skippedMs,
         playedBytes + other.playedBytes,
-        weightedDelaySum + other.weightedDelaySum);
+        weightedDelaySum + other.weightedDelaySum,
+        sums);
+  }
+
+  public boolean isEmpty() {
+    return sumSubscribedMs() == 0 && playCounts.isEmpty();
   }
 
   /** Returns the time with a picture. */

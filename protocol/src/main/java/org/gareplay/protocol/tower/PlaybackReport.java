@@ -13,6 +13,8 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param playedStreamId the stream of the outcomes, which is another one after a switch
  * @param outcomeCounts the numbers of full, reduced, key-only and skipped segments
  * @param playedBytes the summed size of the full and reduced segments
+ * @param delayMs the mean time from the start of their capture to the outcome, without the skipped
+ * @param clipSequences the catalogue entry of each replay that has started
  * @param earlierUnconfirmed whether the phone has sent an earlier report that it may still repeat
  */
 public record PlaybackReport(
@@ -20,6 +22,8 @@ public record PlaybackReport(
     int playedStreamId,
     List<Integer> outcomeCounts,
     int playedBytes,
+    int delayMs,
+    List<Integer> clipSequences,
     boolean earlierUnconfirmed) {
   public static final PlaybackReport NONE = new PlaybackReport(0, Collections.emptyList(), 0);
 
@@ -29,12 +33,23 @@ public record PlaybackReport(
    */
   public static final long CONFIRMATION_TIMEOUT_US = 15_000_000;
 
+  public static final int MAX_DELAY_MS = 0xffff;
+  public static final int MAX_CLIP_COUNT = 8;
+
   private static final int SWITCHED_FLAG = 1;
   private static final int UNCONFIRMED_FLAG = 2;
+  private static final int CLIPS_FLAG = 4;
 
   public PlaybackReport(
       int streamId, int playedStreamId, List<Integer> outcomeCounts, int playedBytes) {
-    this(streamId, playedStreamId, outcomeCounts, playedBytes, /* earlierUnconfirmed= */ false);
+    this(
+        streamId,
+        playedStreamId,
+        outcomeCounts,
+        playedBytes,
+        0,
+        Collections.emptyList(),
+        /* earlierUnconfirmed= */ false);
   }
 
   public PlaybackReport(int streamId, List<Integer> outcomeCounts, int playedBytes) {
@@ -45,7 +60,7 @@ public record PlaybackReport(
     int streamId = reader.readInt32();
     int flags =
         WireReader.checkRange(
-            "playback flags", reader.readUint8(), 0, SWITCHED_FLAG | UNCONFIRMED_FLAG);
+            "playback flags", reader.readUint8(), 0, SWITCHED_FLAG | UNCONFIRMED_FLAG | CLIPS_FLAG);
     int playedStreamId = (flags & SWITCHED_FLAG) != 0 ? reader.readInt32() : streamId;
     List<Integer> counts = new ArrayList<>();
     for (int count = WireReader.checkRange("outcome count", reader.readUint8(), 0, 4);
@@ -54,16 +69,34 @@ public record PlaybackReport(
       counts.add(reader.readUint8());
     }
     return new PlaybackReport(
-        streamId, playedStreamId, counts, reader.readInt32(), (flags & UNCONFIRMED_FLAG) != 0);
+        streamId,
+        playedStreamId,
+        counts,
+        reader.readInt32(),
+        reader.readUint16(),
+        (flags & CLIPS_FLAG) == 0
+            ? Collections.emptyList()
+            : reader.readList(MAX_CLIP_COUNT, WireReader::readInt32),
+        (flags & UNCONFIRMED_FLAG) != 0);
   }
 
   public PlaybackReport withEarlierUnconfirmed() {
     return new PlaybackReport(
-        streamId, playedStreamId, outcomeCounts, playedBytes, /* earlierUnconfirmed= */ true);
+        streamId,
+        playedStreamId,
+        outcomeCounts,
+        playedBytes,
+        delayMs,
+        clipSequences,
+        /* earlierUnconfirmed= */ true);
   }
 
   public boolean hasOutcomes() {
     return outcomeCounts.stream().anyMatch(count -> count > 0);
+  }
+
+  public boolean isEmpty() {
+    return !hasOutcomes() && clipSequences.isEmpty();
   }
 
   public WireWriter writeTo(WireWriter writer) {
@@ -71,12 +104,16 @@ public record PlaybackReport(
         .writeInt32(streamId)
         .writeInt8(
             (playedStreamId == streamId ? 0 : SWITCHED_FLAG)
-                | (earlierUnconfirmed ? UNCONFIRMED_FLAG : 0));
+                | (earlierUnconfirmed ? UNCONFIRMED_FLAG : 0)
+                | (clipSequences.isEmpty() ? 0 : CLIPS_FLAG));
     if (playedStreamId != streamId) {
       writer.writeInt32(playedStreamId);
     }
     writer.writeInt8(outcomeCounts.size());
     outcomeCounts.forEach(writer::writeInt8);
-    return writer.writeInt32(playedBytes);
+    writer.writeInt32(playedBytes).writeInt16(delayMs);
+    return clipSequences.isEmpty()
+        ? writer
+        : writer.writeList(clipSequences, WireWriter::writeInt32);
   }
 }

@@ -33,7 +33,7 @@ class TowerMessageTest {
   private static final String STATUS_HEX =
       "02 05 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
           + "06 0000000000000007 00000008 ffffffff 00000000000a 000000000000000b 000c"
-          + "1c52 1964 0000004e 0003 090100 0001e240 ";
+          + "1c52 1964 0000004e 0003 090100 0001e240 0000 ";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -76,8 +76,12 @@ class TowerMessageTest {
                 9,
                 List.of(
                     new UplinkMessage.LatePlayback.Entry(
-                        2, 3, true, new PlaybackReport(4, 7, List.of(5), 6)))),
-            "32 0000000000000009 0001 0000000000000002 0000000000000003 01 00000004 01 00000007 01 05 00000006"),
+                        2,
+                        3,
+                        true,
+                        new PlaybackReport(4, 7, List.of(5), 6, 40_000, List.of(8, 9), true)))),
+            "32 0000000000000009 0001 0000000000000002 0000000000000003 01 00000004 07 00000007 01 05 00000006"
+                + "9c40 0002 00000008 00000009"),
         arguments(
             new UplinkMessage.DeliveryReport(9, List.of(1, 2), List.of(3, 4, 5), false, true),
             "15 00000009 0002 0001 0002 0003 0004 0005 00 01"),

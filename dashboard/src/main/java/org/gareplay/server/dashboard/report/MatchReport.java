@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missing why the totals are lower than the true ones; empty if every edge recorded it all
  * @param notMeasured the figures that no phone reports
+ * @param replays those that were played, the most played first
  * @param details one element for each minute, camera and stand that had viewers
  */
 public record MatchReport(
@@ -25,6 +26,7 @@ public record MatchReport(
     List<Incident> incidents,
     List<Group> cameras,
     List<Group> stands,
+    List<Replay> replays,
     List<Minute> minutes,
     List<Detail> details) {
   /** The shares are of the subscribed time. Null stands for a division by zero. */
@@ -34,7 +36,7 @@ public record MatchReport(
       @Nullable Double motionShare,
       @Nullable Double pictureShare,
       @Nullable Double playedMbps,
-      @Nullable Double scheduledDelayMs) {
+      @Nullable Double delayMs) {
     static Figures computeFigures(Viewing viewing) {
       long subscribedMs = viewing.sumSubscribedMs();
       return new Figures(
@@ -50,6 +52,8 @@ public record MatchReport(
   /** A camera, a stand or the whole match. {@code peakViewers} is that of its busiest minute. */
   public record Group(
       String name, String title, double peakViewers, @JsonUnwrapped Figures figures) {}
+
+  public record Replay(String name, String title, long plays) {}
 
   /** {@code viewers} is the mean number of subscribed phones. */
   public record Minute(String minute, double viewers, @JsonUnwrapped Figures figures) {}

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.server.dashboard.report.MatchReport.Figures;
 import org.gareplay.server.dashboard.report.MatchReport.Group;
@@ -23,10 +24,7 @@ import org.gareplay.server.transport.VenueFile;
 public final class ReportBuilder {
   private static final List<String> NOT_MEASURED =
       List.of(
-          "Plays per replay: phones play replays from their caches and from each other, and do not"
-              + " report them.",
-          "The delay on each phone's screen: the scheduled delay, from capture to the playout"
-              + " deadline, is given instead.",
+          "The time that a phone's player takes to show a segment: the delay ends when it gets it.",
           "Distinct fans: nothing that identifies a phone is stored.",
           "What a phone played after its last contact with an edge, if its app was closed before the next one.");
 
@@ -40,6 +38,7 @@ public final class ReportBuilder {
 
   private final List<String> standsByBlock;
   private final Map<Cell, Viewing> cells = new HashMap<>();
+  private final Map<String, Long> playCountsByReplayKey = new TreeMap<>();
   private final Map<String, String> titles = new HashMap<>();
   private final Map<String, Long> titleTimesMs = new HashMap<>();
   private final Map<Integer, Intervals> coverageByEdgeId = new TreeMap<>();
@@ -122,7 +121,12 @@ public final class ReportBuilder {
         (block, viewing) -> {
           String stand =
               block < standsByBlock.size() ? standsByBlock.get(block) : "Not in the venue file";
-          stands.merge(stand, viewing, Viewing::addViewing);
+          viewing
+              .playCounts()
+              .forEach((key, count) -> playCountsByReplayKey.merge(key, count, Long::sum));
+          if (viewing.sumSubscribedMs() > 0) {
+            stands.merge(stand, viewing, Viewing::addViewing);
+          }
         });
     stands.forEach(
         (stand, sum) -> cells.merge(new Cell(minuteMs, camera, stand), sum, Viewing::addViewing));
@@ -170,6 +174,7 @@ public final class ReportBuilder {
         incidents,
         listGroups(sumByMinute(Cell::camera), this::getTitle),
         listGroups(stands, Function.identity()),
+        listReplays(),
         minutes.entrySet().stream()
             .map(
                 minute ->
@@ -179,6 +184,18 @@ public final class ReportBuilder {
                         Figures.computeFigures(minute.getValue())))
             .toList(),
         listDetails());
+  }
+
+  private List<MatchReport.Replay> listReplays() {
+    return playCountsByReplayKey.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(
+            replay ->
+                new MatchReport.Replay(
+                    replay.getKey().substring(AudienceSample.REPLAY_PREFIX.length()),
+                    getTitle(replay.getKey()),
+                    replay.getValue()))
+        .toList();
   }
 
   private List<MatchReport.Detail> listDetails() {

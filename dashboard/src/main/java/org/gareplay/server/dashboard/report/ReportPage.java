@@ -54,7 +54,7 @@ final class ReportPage {
         formatCard("Peak viewers", formatNumber("%,.0f", report.total().peakViewers())),
         formatCard("Minutes watched", formatNumber("%,.0f", total.minutesWatched())),
         formatCard("Moving video", Playback.formatShare(total.motionShare())),
-        formatCard("Scheduled delay", formatNumber("%,.0f ms", total.scheduledDelayMs())),
+        formatCard("Delay", formatNumber("%,.0f ms", total.delayMs())),
         formatCard("Tower bytes saved", formatBytes(tower.savedBytes())),
         "</dl>",
         formatElement(
@@ -70,6 +70,7 @@ final class ReportPage {
             "Cameras", "Peak viewers", report.cameras().stream().map(ReportPage::formatGroup)),
         formatTable(
             "Stands", "Peak viewers", report.stands().stream().map(ReportPage::formatGroup)),
+        formatReplays(report.replays()),
         formatList(
             "Incidents", report.incidents().stream().map(ReportPage::formatIncident).toList()),
         formatList("Not measured", report.notMeasured()),
@@ -117,9 +118,19 @@ final class ReportPage {
             "Full quality",
             "Moving video",
             "Mbit/s",
-            "Scheduled delay")
+            "Delay")
         + rows.collect(Collectors.joining("\n"))
         + "</table>";
+  }
+
+  private static String formatReplays(List<MatchReport.Replay> replays) {
+    return replays.stream()
+        .map(
+            replay ->
+                formatCells("td", replay.title(), formatNumber("%,.0f", (double) replay.plays())))
+        .collect(
+            Collectors.joining(
+                "\n", "<h2>Replays</h2><table>" + formatCells("th", "", "Plays"), "</table>"));
   }
 
   private static String formatGroup(MatchReport.Group group) {
@@ -135,7 +146,7 @@ final class ReportPage {
         Playback.formatShare(figures.fullShare()),
         Playback.formatShare(figures.motionShare()),
         formatNumber("%.2f", figures.playedMbps()),
-        formatNumber("%,.0f ms", figures.scheduledDelayMs()));
+        formatNumber("%,.0f ms", figures.delayMs()));
   }
 
   private static String formatCells(String tag, String... texts) {

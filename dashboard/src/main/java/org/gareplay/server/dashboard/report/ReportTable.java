@@ -11,7 +11,10 @@ import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
-/** Formats a report as CSV: a row for each note, then for each minute, camera and stand. */
+/**
+ * Formats a report as CSV: a row for each note, then for each minute, camera and stand, then for
+ * each replay.
+ */
 final class ReportTable {
   private static final List<String> COLUMNS =
       List.of(
@@ -25,7 +28,10 @@ final class ReportTable {
           "motion_share",
           "picture_share",
           "played_mbps",
-          "scheduled_delay_ms",
+          "delay_ms",
+          "replay",
+          "replay_title",
+          "plays",
           "note");
 
   /**
@@ -59,8 +65,16 @@ final class ReportTable {
             toDecimal(figures.motionShare()),
             toDecimal(figures.pictureShare()),
             toDecimal(figures.playedMbps()),
-            toDecimal(figures.scheduledDelayMs()),
+            toDecimal(figures.delayMs()),
+            null,
+            null,
+            null,
             null);
+      }
+      for (MatchReport.Replay replay : report.replays()) {
+        printEmptyCells(printer, COLUMNS.indexOf("replay"));
+        printer.printRecord(
+            escapeText(replay.name()), escapeText(replay.title()), replay.plays(), null);
       }
     }
     return text.toString();
@@ -69,10 +83,14 @@ final class ReportTable {
   private static void printNotes(CSVPrinter printer, String prefix, List<String> notes)
       throws IOException {
     for (String note : notes) {
-      for (int index = 1; index < COLUMNS.size(); index++) {
-        printer.print(null);
-      }
+      printEmptyCells(printer, COLUMNS.indexOf("note"));
       printer.printRecord(escapeText(prefix + note));
+    }
+  }
+
+  private static void printEmptyCells(CSVPrinter printer, int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      printer.print(null);
     }
   }
 

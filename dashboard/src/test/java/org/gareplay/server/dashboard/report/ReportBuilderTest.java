@@ -28,9 +28,11 @@ class ReportBuilderTest {
   private static final String STAND = "-Süd & <b>";
 
   /** One second of two phones. */
-  private static final Viewing HEALTHY = new Viewing(1500, 500, 0, 0, 250_000, 2000 * 900);
+  private static final Viewing HEALTHY =
+      new Viewing(1500, 500, 0, 0, 250_000, 2000 * 900, Map.of());
 
-  private static final Viewing DEGRADED = new Viewing(1000, 0, 500, 500, 125_000, 1500 * 900);
+  private static final Viewing DEGRADED =
+      new Viewing(1000, 0, 500, 500, 125_000, 1500 * 900, Map.of());
 
   private final ReportBuilder builder =
       new ReportBuilder(
@@ -77,7 +79,7 @@ class ReportBuilderTest {
     for (ReportFormat format : ReportFormat.values()) {
       assertThat(new String(format.formatReport(report), UTF_8))
           .contains(report.missing())
-          .contains("Plays per replay");
+          .contains("Distinct fans");
     }
   }
 
@@ -117,7 +119,7 @@ class ReportBuilderTest {
                 Map.of(),
                 List.of(
                     new AudienceSample.LateViewing(
-                        100_000, "main", 0, 0, new Viewing(0, 0, 0, 20_000, 0, 0))),
+                        100_000, "main", 0, 0, new Viewing(0, 0, 0, 20_000, 0, 0, Map.of()))),
                 List.of(),
                 Map.of(),
                 List.of(),
@@ -134,7 +136,7 @@ class ReportBuilderTest {
 
   @Test
   void countsARepeatedReportOnlyIfNoEdgeHasCountedIt() throws IOException {
-    Viewing minute = new Viewing(60_000, 0, 0, 0, 0, 0);
+    Viewing minute = new Viewing(60_000, 0, 0, 0, 0, 0, Map.of("replay/goal", 1L));
     List<AudienceSample.LateViewing> repeated =
         List.of(
             new AudienceSample.LateViewing(0, "main", 0, 7, minute),
@@ -152,8 +154,38 @@ class ReportBuilderTest {
                 List.of(),
                 0)));
 
-    assertThat(builder.buildReport("00000000", List.of()).total().figures().minutesWatched())
-        .isEqualTo(2);
+    MatchReport report = builder.buildReport("00000000", List.of());
+    assertThat(report.total().figures().minutesWatched()).isEqualTo(2);
+    assertThat(report.replays()).extracting(MatchReport.Replay::plays).containsExactly(2L);
+  }
+
+  @Test
+  void listsThePlaysOfReplaysInEveryFormat() throws IOException {
+    Viewing plays = new Viewing(0, 0, 0, 0, 0, 0, Map.of("replay/main", 3L, "replay/goal", 5L));
+    builder.addEdge(
+        0,
+        recordSample(
+            new AudienceSample(
+                Map.of(
+                    "main",
+                    Map.of(0, HEALTHY),
+                    AudienceSample.NO_CAMERA,
+                    Map.of(0, plays, 1, plays)),
+                List.of(),
+                List.of(),
+                Map.of("main", TITLE, "replay/main", "Save", "replay/goal", "=<b>"),
+                List.of(),
+                0)));
+    MatchReport report = builder.buildReport("00000000", List.of());
+
+    assertThat(report.cameras()).extracting(Group::title).containsExactly(TITLE);
+    assertThat(report.replays())
+        .containsExactly(
+            new MatchReport.Replay("goal", "=<b>", 10), new MatchReport.Replay("main", "Save", 6));
+    assertThat(new String(ReportFormat.CSV.formatReport(report), UTF_8))
+        .contains("\r\n,,,,,,,,,,,\"goal\",\"'=<b>\",10,\r\n");
+    assertThat(new String(ReportFormat.HTML.formatReport(report), UTF_8))
+        .contains("<td>=&lt;b&gt;</td><td>10</td>");
   }
 
   private static String recordSample(AudienceSample sample) throws IOException {

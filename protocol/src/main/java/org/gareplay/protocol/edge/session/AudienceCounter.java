@@ -11,6 +11,7 @@ import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.Viewing;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -37,6 +38,11 @@ public final class AudienceCounter {
 
   /** A camera has stalled when its next segment is overdue by this much. */
   private static final long STALL_MS = 3000;
+
+  /** A phone counts for at most one play of a replay in this time. */
+  private static final long MIN_PLAY_INTERVAL_MS = 1000;
+
+  private record Replay(String key, String title) {}
 
   private static final class Camera {
     Directory.Entry entry;
@@ -66,6 +72,14 @@ public final class AudienceCounter {
   /** Phones are untrusted: the time that one reports cannot overtake the time of the report. */
   private static final class Allowance {
     private long countedUntilMs;
+    private long playedUntilMs;
+
+    boolean takePlay(long timeMs) {
+      playedUntilMs = Math.max(timeMs - MAX_BACKLOG_MS, playedUntilMs);
+      boolean allowed = playedUntilMs + MIN_PLAY_INTERVAL_MS <= timeMs;
+      playedUntilMs += allowed ? MIN_PLAY_INTERVAL_MS : 0;
+      return allowed;
+    }
 
     /** Returns the durations of the {@code report} of {@code timeMs} that fit, by outcome. */
     long[] takeDurationsMs(long timeMs, long segmentMs, PlaybackReport report) {
@@ -106,6 +120,7 @@ public final class AudienceCounter {
   private record LateKey(long timeS, String camera, int block, long reportId) {}
 
   private final Map<Integer, Camera> camerasByStreamId = new HashMap<>();
+  private final Map<Integer, Replay> replaysBySequence = new HashMap<>();
   private final Map<Integer, Reporter> reportersByPhoneId = new HashMap<>();
   private final Map<LateKey, Viewing> lateViewing = new HashMap<>();
 
@@ -125,13 +140,20 @@ public final class AudienceCounter {
     this.secret = secret;
   }
 
-  /** Notes a directory or a live manifest. Other records and repetitions have no effect. */
+  /** Notes a directory, a clip or a live manifest. Other records and repetitions have no effect. */
   public void addRecord(SignedRecord record) {
     if (record.getBody() instanceof Directory update && update.version() > directory.version()) {
       directory = update;
       for (Directory.Entry entry : update.streams()) {
         camerasByStreamId.computeIfAbsent(entry.streamId(), id -> new Camera(entry)).entry = entry;
       }
+    } else if (record.getBody() instanceof ClipEntry clip) {
+      replaysBySequence.put(
+          clip.sequence(),
+          clip.rank() == ClipEntry.Rank.FAN
+              ? new Replay(
+                  AudienceSample.REPLAY_PREFIX + AudienceSample.FAN_CAMERAS, "Fans' replays")
+              : new Replay(AudienceSample.REPLAY_PREFIX + clip.name(), clip.title()));
     } else if (record.getBody() instanceof Manifest manifest) {
       Camera camera = camerasByStreamId.get(manifest.segment().streamId());
       if (camera == null) {
@@ -161,16 +183,15 @@ public final class AudienceCounter {
     if (known != null) {
       settleReports(known, reportedAtUs, report.earlierUnconfirmed());
     }
-    Camera camera = camerasByStreamId.get(report.playedStreamId());
-    if (camera != null && report.hasOutcomes()) {
+    if (isCounting() && !report.isEmpty()) {
       Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
       reporter.addReportTime(reportedAtUs);
-      Viewing added = takeViewing(nowUs / 1000, camera, reporter.allowance, report);
-      if (added.sumSubscribedMs() > 0) {
+      Viewing added = takeViewing(nowUs / 1000, reporter.allowance, report);
+      if (!added.isEmpty()) {
         reporter.recentReports.add(
             new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs));
         viewing
-            .computeIfAbsent(camera.getName(), key -> new HashMap<>())
+            .computeIfAbsent(getCameraName(report), key -> new HashMap<>())
             .merge(block, added, Viewing::addViewing);
       }
     }
@@ -180,9 +201,8 @@ public final class AudienceCounter {
   public void addLateReports(long nowUs, int phoneId, int block, LatePlayback late) {
     Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
     for (LatePlayback.Entry entry : late.entries()) {
-      Camera camera = camerasByStreamId.get(entry.report().playedStreamId());
       long ageMs = (late.sentAtUs() - entry.reportedAtUs()) / 1000;
-      if (camera == null
+      if (!isCounting()
           || ((entry.matchId() ^ directory.matchId()) & Directory.ORIGINAL_MATCH_MASK) != 0
           || ageMs < 0
           || ageMs > MAX_LATE_AGE_MS
@@ -191,14 +211,18 @@ public final class AudienceCounter {
       }
       reporter.addReportTime(entry.reportedAtUs());
       long timeMs = nowUs / 1000 - ageMs;
-      Viewing added = takeViewing(timeMs, camera, reporter.lateAllowance, entry.report());
-      if (added.sumSubscribedMs() > 0) {
+      Viewing added = takeViewing(timeMs, reporter.lateAllowance, entry.report());
+      if (!added.isEmpty()) {
         long reportId = deriveReportId(phoneId, entry.reportedAtUs());
         if (!entry.sentBefore()) {
           reporter.recentReports.add(new SentReport(reportId, late.sentAtUs()));
         }
         lateViewing.merge(
-            new LateKey(timeMs / 1000, camera.getName(), block, entry.sentBefore() ? reportId : 0),
+            new LateKey(
+                timeMs / 1000,
+                getCameraName(entry.report()),
+                block,
+                entry.sentBefore() ? reportId : 0),
             added,
             Viewing::addViewing);
       }
@@ -234,16 +258,34 @@ public final class AudienceCounter {
     }
   }
 
-  private Viewing takeViewing(
-      long timeMs, Camera camera, Allowance allowance, PlaybackReport report) {
+  private String getCameraName(PlaybackReport report) {
+    Camera camera = camerasByStreamId.get(report.playedStreamId());
+    return camera == null ? AudienceSample.NO_CAMERA : camera.getName();
+  }
+
+  private Viewing takeViewing(long timeMs, Allowance allowance, PlaybackReport report) {
+    Map<String, Long> playCounts = new HashMap<>();
+    for (int sequence : report.clipSequences()) {
+      Replay replay = replaysBySequence.get(sequence);
+      if (replay != null && allowance.takePlay(timeMs)) {
+        playCounts.merge(replay.key, 1L, Long::sum);
+        titles.put(replay.key, replay.title);
+      }
+    }
+    Camera camera = camerasByStreamId.get(report.playedStreamId());
+    if (camera == null) {
+      return new Viewing(0, 0, 0, 0, 0, 0, playCounts);
+    }
     StreamFormat format = camera.entry.format();
     long[] durationsMs = allowance.takeDurationsMs(timeMs, format.segmentMs(), report);
     // An edge that has restarted since the camera ended has no manifest.
     Manifest manifest = camera.latestManifest;
-    long delayMs =
+    long deadlineDelayMs =
         manifest == null
             ? directory.playoutDelayMs() + format.segmentMs()
             : manifest.deadlineMs() - manifest.capturedAtMs() + manifest.durationMs();
+    // After a switch, a phone starts up to a group of pictures earlier.
+    long delayMs = Math.min(report.delayMs(), deadlineDelayMs + format.gopMs());
     long maxSegmentBytes =
         manifest == null
             ? (long) format.renditionKbps().get(0) * format.segmentMs() / 8
@@ -256,7 +298,8 @@ public final class AudienceCounter {
         durationsMs[2],
         durationsMs[3],
         Math.min(Math.max(0, report.playedBytes()), wholeMs / format.segmentMs() * maxSegmentBytes),
-        (wholeMs + durationsMs[2]) * delayMs);
+        (wholeMs + durationsMs[2]) * delayMs,
+        playCounts);
   }
 
   /** Returns the counts, and resets them. {@code towerBytes} is cumulative. */

@@ -98,6 +98,10 @@ public final class LivePlayout {
     return missedCount;
   }
 
+  public PlaybackCounter getPlayback() {
+    return playback;
+  }
+
   /** Returns what was played since the previous call. */
   public PlaybackReport takePlaybackReport() {
     Directory.Entry stream =
@@ -240,7 +244,17 @@ public final class LivePlayout {
     resumeNumbers.put(getStreamId(), played.number() + 1);
     missedCount += played.outcome().isWhole() ? 0 : 1;
     requests.onSegmentPlayed(played);
-    playback.addOutcome(getStreamId(), played.outcome(), played.bytes().length);
+    playback.addOutcome(getStreamId(), played.outcome(), played.bytes().length, getDelayMs(played));
     listener.onSegmentPlayed(played);
+  }
+
+  /** Returns the time since the capture of {@code played} began; 0 if it was skipped. */
+  private long getDelayMs(PlayedSegment played) {
+    Manifest manifest = cache.findManifestFor(new SegmentId(getStreamId(), played.number()));
+    return manifest == null
+        ? 0
+        : clock.getTowerTimeUs(timer.getNowUs()) / 1000
+            - manifest.capturedAtMs()
+            + manifest.durationMs();
   }
 }

@@ -30,7 +30,7 @@ final class PlaybackBacklog {
    * Adds the {@code report} of the status of {@code nowUs}, which may not have been {@code sent}.
    */
   void addReport(long nowUs, long matchId, boolean sent, PlaybackReport report) {
-    if (report.hasOutcomes() && pendingReports.size() < MAX_REPORT_COUNT) {
+    if (!report.isEmpty() && pendingReports.size() < MAX_REPORT_COUNT) {
       pendingReports.add(new PendingReport(new LatePlayback.Entry(nowUs, matchId, sent, report)));
     }
   }

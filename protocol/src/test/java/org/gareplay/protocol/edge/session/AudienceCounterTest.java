@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import java.util.Map;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.Viewing;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
@@ -41,12 +44,13 @@ class AudienceCounterTest {
 
   @Test
   void shouldCountOutcomesUnderThePreviousStreamAndOnlyOnce() {
-    counter.addReport(NOW_US, 7, 4, 0, new PlaybackReport(2, 1, List.of(4, 3, 2, 1), 0));
+    counter.addReport(
+        NOW_US, 7, 4, 0, new PlaybackReport(2, 1, List.of(4, 3, 2, 1), 0, 2400, List.of(), false));
 
     AudienceSample sample = counter.takeSample(NOW_US, 500);
     assertThat(sample.viewing()).containsOnlyKeys("main");
     assertThat(sample.viewing().get("main"))
-        .containsEntry(4, new Viewing(8000, 6000, 4000, 2000, 0, 18_000 * 3500));
+        .containsEntry(4, new Viewing(8000, 6000, 4000, 2000, 0, 18_000 * 2400, Map.of()));
     AudienceSample next = counter.takeSample(NOW_US, 600);
     assertThat(next.viewing()).isEmpty();
     assertThat(next.towerBytes()).isEqualTo(100);
@@ -80,7 +84,7 @@ class AudienceCounterTest {
     assertThat(counter.takeSample(NOW_US, 0).lateViewing())
         .containsExactly(
             new AudienceSample.LateViewing(
-                290_000, "goal", 4, 0, new Viewing(2000, 0, 0, 0, 0, 2000 * 3500)));
+                290_000, "goal", 4, 0, new Viewing(2000, 0, 0, 0, 0, 0, Map.of())));
   }
 
   @Test
@@ -117,6 +121,61 @@ class AudienceCounterTest {
     assertThat(counter.takeSample(NOW_US + 5 * SECOND_US, 0).stalledCameras()).isEmpty();
     assertThat(counter.takeSample(NOW_US + 6 * SECOND_US, 0).stalledCameras())
         .containsExactly("main", "goal");
+  }
+
+  @Test
+  void shouldBoundAPhonesDelayAndPlays() {
+    addRecord(
+        new ClipEntry(
+            1,
+            5,
+            "goal",
+            "Goal",
+            false,
+            2000,
+            StreamFormat.BASIC,
+            1,
+            List.of(new ClipEntry.Run(0, 1))));
+    for (int index = 0; index < 100; index++) {
+      counter.addReport(
+          NOW_US,
+          7,
+          4,
+          index,
+          new PlaybackReport(1, 1, List.of(1), 0, 60_000, List.of(5, 5, 6), false));
+    }
+
+    AudienceSample sample = counter.takeSample(NOW_US, 0);
+    assertThat(sample.viewing().get("main"))
+        .containsEntry(
+            4, new Viewing(120_000, 0, 0, 0, 0, 120_000 * 5500, Map.of("replay/goal", 120L)));
+    assertThat(sample.titles()).containsEntry("replay/goal", "Goal");
+  }
+
+  @Test
+  void shouldCountFansReplaysWithoutTheirTitlesOrACamera() {
+    addRecord(
+        new ClipEntry(
+            1,
+            5,
+            "upload-1",
+            "A fan's name",
+            false,
+            2000,
+            StreamFormat.BASIC,
+            9,
+            List.of(new ClipEntry.Run(0, 1)),
+            0,
+            2000,
+            ClipEntry.Rank.FAN,
+            5));
+    counter.addReport(
+        NOW_US, 7, 4, 0, new PlaybackReport(0, 0, List.of(), 0, 0, List.of(5), false));
+
+    AudienceSample sample = counter.takeSample(NOW_US, 0);
+    assertThat(sample.viewing().get(AudienceSample.NO_CAMERA).get(4).playCounts())
+        .isEqualTo(Map.of("replay/(fans)", 1L));
+    assertThat(sample.toString()).doesNotContain("upload-1", "A fan's name");
   }
 
   private static PlaybackReport createReport(int streamId) {
