@@ -47,7 +47,7 @@ class PlanCommandTest {
     assertThat(venue.blocks())
         .containsExactly(
             new VenueFile.Block(2.25, 2, 0, STAND + ", from 0 m"),
-            new VenueFile.Block(2.25, 2, 0, STAND + ", from 8 m"));
+            new VenueFile.Block(2.25, 2, 8, 0, STAND + ", from 8 m"));
 
     Scenario scenario = ScenarioParser.readFile(plan.resolve("scenario.json"), List.of());
     assertThat(scenario.drawVenue().phones())

@@ -88,9 +88,17 @@ public record VenueProfile(
               NUMBER + " +" + NUMBER + " +(\\d{1,4})",
               "X_M Y_M SECTOR");
       int sector = Integer.parseInt(fields.group(3));
+      String heightKey = "height." + index;
+      double zM =
+          properties.containsKey(heightKey)
+              ? Double.parseDouble(matchValue(properties, heightKey, NUMBER, "Z_M").group())
+              : 0;
       blocks.add(
           new VenueMap.Block(
-              Double.parseDouble(fields.group(1)), Double.parseDouble(fields.group(2)), sector));
+              Double.parseDouble(fields.group(1)),
+              Double.parseDouble(fields.group(2)),
+              zM,
+              sector));
       sectorCount = Math.max(sectorCount, sector + 1);
     }
     List<InetSocketAddress> edges = new ArrayList<>();
@@ -146,6 +154,9 @@ public record VenueProfile(
     for (int index = 0; index < map.blocks().size(); index++) {
       VenueMap.Block block = map.blocks().get(index);
       lines.add("block." + index + "=" + block.xM() + " " + block.yM() + " " + block.sector());
+      if (block.zM() != 0) {
+        lines.add("height." + index + "=" + block.zM());
+      }
     }
     return String.join("\n", lines) + "\n";
   }

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VenueProfileTest {
   private static final VenueProfile PROFILE =
       new VenueProfile(
-          new VenueMap(List.of(new VenueMap.Block(-3.5, 1e-15, 0), new VenueMap.Block(4, 2, 1)), 1),
+          new VenueMap(
+              List.of(new VenueMap.Block(-3.5, 1e-15, 0), new VenueMap.Block(4, 2, 14.5, 1)), 1),
           List.of(
               InetSocketAddress.createUnresolved("edge0.example", 7100),
               InetSocketAddress.createUnresolved("::1", 7101)),

@@ -99,7 +99,7 @@ public record Ground(List<List<SeatBlock>> sectors) {
     for (int sector = 0; sector < sectors.size(); sector++) {
       int seatCount = 0;
       for (SeatBlock block : sectors.get(sector)) {
-        blocks.add(new VenueFile.Block(block.xM(), block.yM(), sector, block.stand()));
+        blocks.add(new VenueFile.Block(block.xM(), block.yM(), block.zM(), sector, block.stand()));
         seatCount += block.seats().size();
       }
       minSeatCount = Math.min(minSeatCount, seatCount);

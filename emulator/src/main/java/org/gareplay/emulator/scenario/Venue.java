@@ -44,13 +44,18 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
             area instanceof Area.Blocks venue
                 ? venue.file().blocks().get(cell).sector()
                 : cluster * scenario.tower().sectorCount() / clusterCount;
+        double declaredHeightM =
+            area instanceof Area.Blocks venue
+                ? venue.file().blocks().get(cell).zM()
+                : area.getHeightM(cell);
         Point centre = area.getCellCentre(cell);
         Point declaredCentre =
             scenario
                 .declared()
                 .drawDeclaredCentre(
                     centre, new Random(scenario.createRandom("map error", cluster).nextLong()));
-        blocks.add(new VenueMap.Block(declaredCentre.xM(), declaredCentre.yM(), sector));
+        blocks.add(
+            new VenueMap.Block(declaredCentre.xM(), declaredCentre.yM(), declaredHeightM, sector));
         clusters.add(
             new Cluster(
                 phones.size(), area.getPhoneCount(cell), area.getSeatCount(cell), sector, centre));

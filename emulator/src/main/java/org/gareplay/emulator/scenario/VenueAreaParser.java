@@ -36,7 +36,9 @@ final class VenueAreaParser {
             seats.isPresent()
                 ? readValues(seats, field -> field.getInt(0, Limits.MAX_PHONE_COUNT))
                 : phoneCounts,
-            readValues(area.getMember("z_m", 0), Fields::readCoordinateM),
+            area.getMember("z_m").isPresent()
+                ? readValues(area.getMember("z_m"), Fields::readCoordinateM)
+                : file.blocks().stream().map(VenueFile.Block::zM).toList(),
             seatFile.isPresent()
                 ? readSeatFile(seatFile, directory, file.blocks().size())
                 : List.of());

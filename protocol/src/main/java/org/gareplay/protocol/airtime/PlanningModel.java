@@ -17,9 +17,8 @@ public final class PlanningModel {
 
   /** Returns the median power ratio between phones of two blocks. */
   public static double getGain(VenueMap.Block first, VenueMap.Block second) {
-    double deltaX = first.xM() - second.xM();
-    double deltaY = first.yM() - second.yM();
-    double squaredDistance = deltaX * deltaX + deltaY * deltaY + BLOCK_SPREAD_M * BLOCK_SPREAD_M;
+    double distanceM = first.getDistanceM(second);
+    double squaredDistance = distanceM * distanceM + BLOCK_SPREAD_M * BLOCK_SPREAD_M;
     return 1 / (squaredDistance * Math.sqrt(squaredDistance));
   }
 

@@ -10,11 +10,16 @@ public record VenueMap(List<Block> blocks, int edgesPerSector) {
   public static final int MAX_BLOCK_COUNT = 4096;
 
   /** The centre of a seat block, and the tower sector that covers it. */
-  public record Block(double xM, double yM, int sector) {
+  public record Block(double xM, double yM, double zM, int sector) {
+    public Block(double xM, double yM, int sector) {
+      this(xM, yM, 0, sector);
+    }
+
     public double getDistanceM(Block other) {
       double deltaX = xM - other.xM;
       double deltaY = yM - other.yM;
-      return Math.sqrt(deltaX * deltaX + deltaY * deltaY);
+      double deltaZ = zM - other.zM;
+      return Math.sqrt(deltaX * deltaX + deltaY * deltaY + deltaZ * deltaZ);
     }
   }
 

@@ -138,6 +138,7 @@ public record VenueFile(
   public record Block(
       @JsonProperty("x_m") double xM,
       @JsonProperty("y_m") double yM,
+      @JsonProperty("z_m") @JsonInclude(JsonInclude.Include.NON_DEFAULT) double zM,
       int sector,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           String stand) {
@@ -145,9 +146,14 @@ public record VenueFile(
       this(xM, yM, sector, "");
     }
 
+    public Block(double xM, double yM, int sector, String stand) {
+      this(xM, yM, 0, sector, stand);
+    }
+
     public Block {
       checkField(Math.abs(xM) <= 1e5, "x_m must be in [-100000, 100000]", xM);
       checkField(Math.abs(yM) <= 1e5, "y_m must be in [-100000, 100000]", yM);
+      checkField(Math.abs(zM) <= 1e5, "z_m must be in [-100000, 100000]", zM);
       checkField(sector >= 0, "sector must not be negative", sector);
     }
   }
@@ -189,7 +195,7 @@ public record VenueFile(
         origins,
         edges,
         map.blocks().stream()
-            .map(block -> new Block(block.xM(), block.yM(), block.sector()))
+            .map(block -> new Block(block.xM(), block.yM(), block.zM(), block.sector(), ""))
             .toList());
   }
 
@@ -227,6 +233,7 @@ public record VenueFile(
       for (JsonNode element : root.path("blocks")) {
         if (element instanceof ObjectNode block) {
           block.putIfAbsent("stand", TextNode.valueOf(""));
+          block.putIfAbsent("z_m", IntNode.valueOf(0));
         }
       }
       return strictMapper.treeToValue(root, VenueFile.class);
@@ -251,7 +258,7 @@ public record VenueFile(
   public VenueMap toVenueMap() {
     return new VenueMap(
         blocks.stream()
-            .map(block -> new VenueMap.Block(block.xM(), block.yM(), block.sector()))
+            .map(block -> new VenueMap.Block(block.xM(), block.yM(), block.zM(), block.sector()))
             .toList(),
         tower.edgesPerSector());
   }

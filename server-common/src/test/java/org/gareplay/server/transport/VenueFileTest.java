@@ -53,6 +53,18 @@ class VenueFileTest {
   }
 
   @Test
+  void passesABlocksHeightToTheMapAndWritesItOnlyIfItIsNotZero() throws IOException {
+    Path file = Files.writeString(directory.resolve("venue.json"), VALID);
+    VenueFile.readFile(file).writeFile(file);
+    assertThat(file).content().doesNotContain("z_m");
+
+    Files.writeString(file, VALID.replace("\"y_m\": -2", "\"y_m\": -2, \"z_m\": 14"));
+    VenueFile.readFile(file).writeFile(file);
+    VenueMap.Block block = VenueFile.readFile(file).toVenueMap().blocks().get(0);
+    assertThat(block.getDistanceM(new VenueMap.Block(1.5, -2, 0))).isEqualTo(14);
+  }
+
+  @Test
   void sendsFansToTheFanPortOnlyIfThereIsOne() throws IOException {
     Path file = Files.writeString(directory.resolve("venue.json"), VALID);
     VenueFile.readFile(file).writeFile(file);
@@ -94,6 +106,7 @@ class VenueFileTest {
       "port": 7200 | "port": null | edges.0.port: missing
       "port": 7100 | "port": 7100, "fan_port": 8100 | origins.0: fan_port must be in [1, 65535] and differ
       "port": 7200 | "port": 7200, "fan_port": 8443 | edges must have no fan_port
+      "y_m": -2, | "y_m": -2, "z_m": 1e6, | blocks.0: z_m must be in [-100000, 100000]
       "y_m": -2, | '' | blocks.0.y_m: missing
       "blocks": [ | "blocks": [null, | blocks.0: missing
       origin.example | ../origin | origins.0: host must be an IP address or a DNS name
