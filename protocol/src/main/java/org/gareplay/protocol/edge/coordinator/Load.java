@@ -48,6 +48,22 @@ public record Load(
     return new Allocation(streamId, 0, Allocation.UNLIMITED_RUN);
   }
 
+  /**
+   * Returns the rendition to relay. Until the coordinator has allocated {@code stream}, that is the
+   * best one that fits into the spare capacity, or else the lowest.
+   */
+  public int selectRendition(Directory.Entry stream) {
+    List<Integer> ladderKbps = stream.format().renditionKbps();
+    int fitting = (int) ladderKbps.stream().filter(other -> other > getSpareKbps()).count();
+    return Math.min(
+        ladderKbps.size() - 1,
+        allocations.stream()
+            .filter(allocation -> allocation.streamId() == stream.streamId())
+            .mapToInt(Allocation::rendition)
+            .findAny()
+            .orElse(fitting));
+  }
+
   /** Returns the capacity that nothing is allocated or reserved for. */
   public double getSpareKbps() {
     return Math.max(0, capacityKbps - savedKbps - kbps);

@@ -42,7 +42,7 @@ final class RenditionChoices {
       Allocation allocation = zone.load().getAllocation(stream.streamId());
       Choice choice =
           new Choice(
-              Math.min(allocation.rendition(), stream.format().getRenditionCount() - 1),
+              zone.load().selectRendition(stream),
               allocation.isWhole(number / stream.format().getSegmentsPerGop()));
       zone.blocks().stream()
           .filter(block -> inSector.test(block.id()))

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.testing.TestMaps;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
@@ -295,6 +297,18 @@ class RateControlTest {
     venue.runFor(2 * SECOND_US);
 
     assertThat((double) venue.getLiveKbps(0)).isLessThan(getGoodputKbps(SUFFICIENT_SHARE / 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.34, 5", "0.5, 3", "0.9, 0"})
+  void shouldRelayUnallocatedCameraOnlyInSpareCapacity(double share, int expectedRendition) {
+    venue.setDelivery(share);
+    venue.runFor(SETTLED_US);
+    Directory.Entry camera =
+        new Directory.Entry(
+            LIVE_ID + 1, "new", false, new StreamFormat(2000, 2000, SyntheticVenue.LADDER_KBPS));
+
+    assertThat(getZone().load().selectRendition(camera)).isEqualTo(expectedRendition);
   }
 
   @Test
