@@ -15,10 +15,12 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
   /** Nothing decodes below the preamble threshold, and this is the fastest rate that reaches it. */
-  private static final Rate BASE_RATE = Rate.MBPS_18;
+  static final Rate BASE_RATE = Rate.MBPS_18;
 
-  /** The reuse distance in radio ranges at which the weakest phones of a bowl receive most. */
-  private static final double REUSE_RANGE_FACTOR = 2.7;
+  /**
+   * The reuse distance in radio ranges: that at which the weakest phones of a bowl receive most.
+   */
+  static final double REUSE_RANGE_FACTOR = 2.7;
 
   /**
    * Longer turns collide less under clock error and send jitter, but a round of this many
@@ -39,6 +41,15 @@ public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
   public static AirtimePlan assumePlan(RadioProfile radio) {
     return new AirtimePlan(
         1, radio.limitRate(BASE_RATE), (int) (REUSE_RANGE_FACTOR * PlanningModel.getRangeM(radio)));
+  }
+
+  /**
+   * Returns the rate for which the slots are planned. A slower one than {@link #BASE_RATE}
+   * tolerates nearer senders. A faster one was measured with the present senders, which therefore
+   * stay.
+   */
+  public Rate getSlotRate() {
+    return rate.compareTo(BASE_RATE) < 0 ? rate : BASE_RATE;
   }
 
   /** Returns the length of a turn, which holds at least one transmission. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.testing.TestMaps;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
@@ -105,8 +107,56 @@ class SlotPlannerTest {
     assertThat((double) smallStandCount / slots.size()).isBetween(0.25, 0.5);
   }
 
+  @Test
+  void shouldSweepLongStandAlongItsAxis() {
+    List<VenueMap.Block> stand = TestMaps.createGrid(120, 30, 7.5);
+    List<List<Integer>> slots = planSlots(stand);
+
+    assertThat(slots).hasSizeLessThanOrEqualTo(40);
+    assertThat(getNeighbourShare(stand, slots)).isGreaterThan(0.85);
+  }
+
+  @Test
+  void shouldLetStackedTiersSendAtOnceOnlyIfTheyAreFarApart() {
+    assertThat(planSlots(stackTiers(10))).hasSize(20);
+    assertThat(planSlots(stackTiers(100))).hasSize(10);
+  }
+
+  @Test
+  void shouldKeepRoundShortAndSweepContinuousInThreeTiers() {
+    List<VenueMap.Block> stadium = TestMaps.createStadium();
+    List<List<Integer>> slots = SlotPlanner.planSlots(stadium, 78, Rate.MBPS_12);
+
+    assertThat(slots).hasSizeLessThanOrEqualTo(60);
+    assertThat(slots.stream().flatMap(List::stream).distinct()).hasSameSizeAs(stadium);
+    assertThat(getNeighbourShare(stadium, slots)).isGreaterThan(0.85);
+  }
+
+  private static List<VenueMap.Block> stackTiers(double heightM) {
+    return TestMaps.createGrid(10, 5, 7).stream()
+        .flatMap(block -> Stream.of(block, new VenueMap.Block(block.xM(), block.yM(), heightM, 0)))
+        .toList();
+  }
+
+  /** Returns the share of the senders that hear one of the previous slot well. */
+  private static double getNeighbourShare(List<VenueMap.Block> blocks, List<List<Integer>> slots) {
+    return IntStream.range(1, slots.size())
+        .flatMap(
+            slot ->
+                slots.get(slot).stream()
+                    .map(blocks::get)
+                    .mapToInt(
+                        sender ->
+                            slots.get(slot - 1).stream()
+                                    .anyMatch(other -> sender.getDistanceM(blocks.get(other)) < 22)
+                                ? 1
+                                : 0))
+        .average()
+        .orElseThrow();
+  }
+
   private static List<List<Integer>> planSlots(List<VenueMap.Block> blocks) {
-    return SlotPlanner.planSlots(blocks, REUSE_DISTANCE_M);
+    return SlotPlanner.planSlots(blocks, REUSE_DISTANCE_M, Rate.MBPS_18);
   }
 
   /** Returns the shortest distance between two senders of a slot. */

@@ -38,4 +38,25 @@ public final class TestMaps {
             second.stream().map(block -> new VenueMap.Block(block.xM(), block.yM() + offsetM, 0)))
         .toList();
   }
+
+  /** Returns 1,008 blocks in three tiers, which overlap in plan. */
+  public static List<VenueMap.Block> createStadium() {
+    return Stream.of(
+            createTier(77, 5, 80, 0), createTier(108, 2, 96, 14), createTier(120, 4, 104, 26))
+        .flatMap(tier -> tier)
+        .toList();
+  }
+
+  private static Stream<VenueMap.Block> createTier(
+      double innerRadiusM, int ringCount, int arcCount, double zM) {
+    return IntStream.range(0, ringCount * arcCount)
+        .mapToObj(
+            index -> {
+              int arc = index / ringCount;
+              double angle = 2 * Math.PI * arc / arcCount;
+              double radiusM = innerRadiusM + 7.5 * (index % ringCount + 0.5);
+              return new VenueMap.Block(
+                  radiusM * Math.cos(angle), radiusM * Math.sin(angle), zM, 0);
+            });
+  }
 }

@@ -37,18 +37,23 @@ public record Delivery(
   /** The tower supplies enough for the heads of all but this share of the blocks to decode. */
   private static final double WEAK_BLOCK_QUANTILE = 0.15;
 
-  /** Assumes a loss of 30 %. Under spatial reuse, about 40 % of the slots are in range. */
-  static Delivery assumeDelivery(boolean spatialReuse) {
-    double share = spatialReuse ? 0.27 : 0.65;
-    return new Delivery(
-        (spatialReuse ? 0.5 : 0.7) * share,
-        share,
-        1.1 * share,
-        1.2 * share,
-        1.2 * share,
-        0.95,
-        1,
-        false);
+  /** The assumption for senders that take turns: a loss of 35 %. */
+  static final Delivery SHARED_MEDIUM = assumeShare(0.65);
+
+  /**
+   * What the weakest phones receive of the share that the map predicts, beside bursts of loss and
+   * heads that are still random: 0.6 in a clean bowl, and 0.3 with shielded phones and foreign
+   * signals. The slow start halves it again.
+   */
+  private static final double PREDICTED_SHARE = 0.55;
+
+  /** Returns the assumption for concurrent senders, whose map predicts {@code predictedShare}. */
+  static Delivery assumeReuse(double predictedShare) {
+    return assumeShare(PREDICTED_SHARE * predictedShare);
+  }
+
+  private static Delivery assumeShare(double share) {
+    return new Delivery(0.7 * share, share, 1.1 * share, 1.2 * share, 1.2 * share, 0.95, 1, false);
   }
 
   static Delivery measureDelivery(Reception reception, Collection<BlockReport> reports) {

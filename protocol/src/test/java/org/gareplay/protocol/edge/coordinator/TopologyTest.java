@@ -6,6 +6,8 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.testing.TestMaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,35 @@ class TopologyTest {
     assertThat(venue.runFor(3 * SECOND_US)).allMatch(kbps -> kbps <= expectedKbps);
     assertThat(venue.getSchedule().getZone(0).plan()).isNotEqualTo(previous);
     assertThat(venue.getSchedule().getZone(0).delivery().measured()).isFalse();
+  }
+
+  @Test
+  void shouldStartThreeTiersAtSlowerRateWithTheRedundancyThatTheMapPredicts() {
+    SyntheticVenue stadium = new SyntheticVenue(TestMaps.createStadium());
+    SyntheticVenue ring = new SyntheticVenue(TestMaps.createRing(120));
+    stadium.radio = new RadioProfile(80, Rate.MBPS_54, 15);
+    stadium.runFor(SECOND_US / 2);
+    ring.runFor(SECOND_US / 2);
+
+    ZoneSchedule deep = stadium.getSchedule().getZone(0);
+    ZoneSchedule shallow = ring.getSchedule().getZone(0);
+    assertThat(deep.plan().rate()).isEqualTo(Rate.MBPS_12);
+    assertThat(shallow.plan().rate()).isEqualTo(Rate.MBPS_18);
+    assertThat(deep.load().redundancy()).isGreaterThan(1.5 * shallow.load().redundancy());
+  }
+
+  /** The ring's blocks are 5.2 m apart, and the first reuse distance is 125 m. */
+  @ParameterizedTest
+  @CsvSource({"8, false", "5, true"})
+  void shouldShortenReuseDistanceOnlyIfInterferenceDoesNotExplainTheReach(
+      int heardOffset, boolean shortened) {
+    SyntheticVenue ring = new SyntheticVenue(TestMaps.createRing(120));
+    ring.hearing =
+        (listener, sender) ->
+            Math.floorMod(sender - listener + heardOffset, 120) <= 2 * heardOffset;
+    ring.runFor(5 * SECOND_US);
+
+    assertThat(ring.getSchedule().getZone(0).plan().reuseDistanceM() < 100).isEqualTo(shortened);
   }
 
   @Test
