@@ -1,5 +1,7 @@
 # Airtime in the bowl: fixed turns from the venue map
 
+Its slot planner is [replaced](slot-planner.md).
+
 ## Roofline
 
 Saturated heads on the planner's slots, on the real channel model with 4,800 listeners, 3 s, no
