@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.gareplay.emulator.KnownIssueError;
 import org.gareplay.emulator.experiment.ScenarioRunner;
 import org.gareplay.emulator.simulate.Simulation;
 import org.junit.jupiter.api.Tag;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -36,13 +34,10 @@ class EnvelopeTest {
 
   /** Small blocks with slow downlinks recover 18 s of video, at an edge that has few slots. */
   @Test
-  @ExpectedToFail(value = "One head is replaced late", withExceptions = KnownIssueError.class)
   void sparseVenueRecoversInTime() throws IOException {
     SeedResult result = runSeed(90817);
 
-    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.FAILOVER);
-    KnownIssueError.runAssertion(
-        () -> assertThat(result.failures()).as(result.formatLine()).isEmpty());
+    assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
   /** Half of a block walks away, and the top rendition fails right after a cold start. */

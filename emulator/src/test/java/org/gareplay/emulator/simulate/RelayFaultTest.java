@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
-import org.gareplay.emulator.KnownIssueError;
 import org.gareplay.emulator.campaign.ScenarioGenerator;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
@@ -225,9 +224,6 @@ class RelayFaultTest extends SimulationFixture {
 
   @Test
   @Tag("long-simulation")
-  @ExpectedToFail(
-      value = "One of two heads that pause during a handover is replaced after 1.5 s",
-      withExceptions = KnownIssueError.class)
   void headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond() throws IOException {
     String renditions = "'segment_ms':2000,'renditions_mbps':";
     Report report =
@@ -247,12 +243,7 @@ class RelayFaultTest extends SimulationFixture {
                     + "{'at_s':25.3,'action':'crash','wipe':true,'duration_s':[0.5,3],'target':{'role':'edge'}},"
                     + "{'at_s':28.9,'action':'pause','recover':true,'duration_s':4,'target':{'role':'head','count':2}}]"));
 
-    assertThat(report.formatViolations())
-        .filteredOn(violation -> !violation.startsWith("failover"))
-        .singleElement()
-        .asString()
-        .contains("without sha256");
-    KnownIssueError.runAssertion(() -> assertThat(report.formatViolations()).hasSize(1));
+    assertThat(report.formatViolations()).singleElement().asString().contains("without sha256");
   }
 
   @Test

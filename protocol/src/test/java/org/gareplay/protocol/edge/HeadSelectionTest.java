@@ -103,6 +103,17 @@ class HeadSelectionTest {
   }
 
   @Test
+  void shouldStartAnotherHeadForOneThatCrashesBeforeItsNextFrameAfterItsStandInHasStarted() {
+    network.startLiveSegment();
+    head.stallTower(SECOND_US);
+    network.runUntil(() -> network.listHeads().size() > HEAD_COUNT, SECOND_US);
+    List<TestPhone> earlier = network.listHeads();
+    head.running = false;
+
+    network.runUntil(() -> !earlier.containsAll(network.listHeads()), SECOND_US);
+  }
+
+  @Test
   void shouldStartAnotherHeadForStandInThatCrashesBeforeItsDismissal() {
     network.startLiveSegment();
     head.stallTower(SECOND_US);

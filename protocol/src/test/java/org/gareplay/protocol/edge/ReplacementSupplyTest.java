@@ -190,11 +190,7 @@ class ReplacementSupplyTest {
     heads.get(0).transmitFilter = frame -> null;
     network.runUntil(() -> network.listHeads().size() > 6, SECOND_US);
 
-    // The mute head keeps its position until its fault has outlasted the observed bursts.
-    network.runUntil(
-        () -> network.listHeads().stream().filter(phone -> phone != heads.get(0)).count() == 5,
-        SECOND_US / 2);
-    network.runUntil(() -> network.listHeads().size() == 5, SECOND_US);
+    network.runUntil(() -> network.listHeads().size() == 5, SECOND_US / 2);
   }
 
   @Test

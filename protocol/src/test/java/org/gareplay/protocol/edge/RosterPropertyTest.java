@@ -1,102 +1,106 @@
 package org.gareplay.protocol.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.gareplay.protocol.testing.TestNetwork;
-import org.gareplay.protocol.testing.TestOrigin;
-import org.gareplay.protocol.testing.TestPhone;
+import java.util.stream.Stream;
+import org.gareplay.protocol.edge.RandomFaultRun.Faults;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.testing.TestNetwork.Interceptor;
+import org.gareplay.protocol.testing.TestNetwork.Link;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Real phones and edges under loss, delay, stalls and overlapping faults of random senders. */
+/** Checks the properties of {@link RandomFaultRun}, and that planted errors violate each. */
 class RosterPropertyTest {
   private static final int SEED_COUNT = Integer.getInteger("gareplay.rosterSeedCount", 24);
-  private static final long STEP_US = 5_000;
-  private static final List<Consumer<TestPhone>> FAULTS =
-      List.of(
-          phone -> phone.running = false,
-          phone -> phone.towerConnected = false,
-          phone -> phone.transmitFilter = frame -> null,
-          phone -> phone.receiveFilter = frame -> false);
+  private static final Interceptor UNCHANGED = (link, bytes) -> List.of(bytes);
 
-  private final TestNetwork network = new TestNetwork();
-  private final Set<TestPhone> failedPhones = new HashSet<>();
-  private final Map<TestPhone, Long> startTimesUs = new HashMap<>();
-
-  /** The faults for which no phone has started yet, oldest first. */
-  private final Deque<Long> faultTimesUs = new ArrayDeque<>();
-
-  static LongStream listSeeds() {
-    return LongStream.range(0, SEED_COUNT);
+  static Stream<Arguments> listRuns() {
+    return Stream.of(
+            listRuns(Faults.ALL, 0, SEED_COUNT),
+            listRuns(Faults.DATABLE, SEED_COUNT, 2 * SEED_COUNT),
+            listRuns(Faults.WITH_EDGE, 0, 2 * SEED_COUNT))
+        .flatMap(runs -> runs);
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void shouldStartOneSenderWithinOneSecondOfEachFaultAndReturnToFiveHeads(long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    long delayUs = random.nextLong(10_000, 300_000);
-    network.enrolViewers(22).forEach(phone -> phone.setTowerDelayUs(delayUs));
-    network.radioLossShare = random.nextDouble(0.3);
-    network.repeatTask(
-        SECOND_US,
-        () ->
-            network.origin.publishSegment(
-                network.origin.captureSegment(TestOrigin.LIVE_ID, 4000, false)));
-    runSteps(3 * SECOND_US);
-
-    for (int count = 0; count < 6; count++) {
-      // A stand-in is a sender once its first frames have had the time to be heard.
-      List<TestPhone> senders =
-          listSenders().stream()
-              .filter(phone -> network.getNowUs() - startTimesUs.get(phone) > SECOND_US / 5)
-              .toList();
-      TestPhone sender = senders.get(random.nextInt(senders.size()));
-      if (random.nextInt(3) == 0) {
-        sender.stallTower(random.nextLong(SECOND_US));
-      } else {
-        FAULTS.get(random.nextInt(FAULTS.size())).accept(sender);
-        failedPhones.add(sender);
-        faultTimesUs.add(network.getNowUs());
-      }
-      runSteps(random.nextLong(STEP_US, SECOND_US));
-    }
-    runSteps(5 * SECOND_US);
-
-    assertThat(listSenders())
-        .map(phone -> phone.id)
-        .hasSize(5)
-        .hasSameElementsAs(network.edges.get(0).listHeadIds());
-    assertThat(network.edges.get(0).listFailedHeadIds())
-        .isSubsetOf(failedPhones.stream().map(phone -> phone.id).toList());
+  private static Stream<Arguments> listRuns(Faults faults, long firstSeed, int seedCount) {
+    return LongStream.range(firstSeed, firstSeed + seedCount)
+        .mapToObj(seed -> arguments(faults, seed));
   }
 
-  private List<TestPhone> listSenders() {
-    return network.listHeads().stream().filter(phone -> !failedPhones.contains(phone)).toList();
+  @ParameterizedTest(name = "{0} {1}")
+  @MethodSource("listRuns()")
+  void shouldStartOneSenderWithinOneSecondOfEachFaultAndReturnToFiveHeads(
+      Faults faults, long seed) {
+    new RandomFaultRun(seed, UNCHANGED).assertFailovers(faults);
   }
 
-  /** Advances the network, and matches each start to the oldest open fault. */
-  private void runSteps(long durationUs) {
-    for (long elapsedUs = 0; elapsedUs < durationUs; elapsedUs += STEP_US) {
-      network.runFor(STEP_US);
-      List<TestPhone> senders = listSenders();
-      startTimesUs.keySet().retainAll(senders);
-      for (TestPhone sender : senders) {
-        if (startTimesUs.putIfAbsent(sender, network.getNowUs()) == null) {
-          faultTimesUs.poll();
-        }
-      }
-      assertThat(faultTimesUs).allMatch(timeUs -> network.getNowUs() - timeUs <= SECOND_US);
-    }
+  static Stream<Arguments> listPlantedErrors() {
+    return Stream.of(
+        arguments(
+            "standbys learn of no faulty link",
+            (Interceptor)
+                (link, bytes) ->
+                    link == Link.RADIO
+                            && Frame.parseFrame(bytes).body() instanceof FrameBody.ServiceReport
+                        ? List.of()
+                        : dropDownlink(DownlinkMessage.ServiceEvidence.class)
+                            .interceptMessage(link, bytes),
+            RandomFaultRun.LATE_START),
+        arguments(
+            "no phone is dismissed",
+            dropDownlink(DownlinkMessage.Dismissal.class),
+            RandomFaultRun.WRONG_SENDERS),
+        arguments(
+            "heartbeats name no peer",
+            (Interceptor)
+                (link, bytes) ->
+                    List.of(
+                        link == Link.UPLINK
+                            ? HeartbeatEdits.replacePeers(List.of())
+                                .apply(UplinkMessage.parseMessage(bytes))
+                                .toBytes()
+                            : bytes),
+            RandomFaultRun.LATE_START),
+        arguments(
+            "phone 0 is never heard",
+            (Interceptor)
+                (link, bytes) ->
+                    link == Link.RADIO && Frame.parseFrame(bytes).senderId() == 0
+                        ? List.of()
+                        : List.of(bytes),
+            RandomFaultRun.FALSE_REMOVAL));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listPlantedErrors")
+  void shouldDetectPlantedError(String name, Interceptor error, String expectedViolation) {
+    Stream<Throwable> failures =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(
+                seed ->
+                    catchThrowable(
+                        () -> new RandomFaultRun(seed, error).assertFailovers(Faults.ALL)));
+
+    assertThat(
+            failures.anyMatch(
+                failure -> failure != null && failure.toString().contains(expectedViolation)))
+        .as(name)
+        .isTrue();
+  }
+
+  private static Interceptor dropDownlink(Class<? extends DownlinkMessage> type) {
+    return (link, bytes) ->
+        link == Link.DOWNLINK && type.isInstance(DownlinkMessage.parseMessage(bytes))
+            ? List.of()
+            : List.of(bytes);
   }
 }

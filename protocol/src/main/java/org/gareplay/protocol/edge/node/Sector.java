@@ -254,11 +254,7 @@ final class Sector {
           .getValue()
           .roster
           .setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()), senderIds);
-      entry
-          .getValue()
-          .updateHeads(
-              nowUs,
-              Math.max(Objects.requireNonNull(headCounts.get(entry.getKey())), senderIds.size()));
+      entry.getValue().updateHeads(nowUs, Objects.requireNonNull(headCounts.get(entry.getKey())));
     }
     owners.sendDueReport(nowUs, clusters);
   }

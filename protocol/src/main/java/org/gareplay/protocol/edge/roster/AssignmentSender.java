@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.roster;
 
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
 
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ final class AssignmentSender {
             term.head.session,
             assignment.withTerm(
                 term.getState() == Term.State.HEAD ? HeadAssignment.NO_POSITION : term.position,
-                shortOfPhones || (term.predecessor != null && !term.planned)));
+                shortOfPhones || isStartingForLoss(nowUs, term)));
       }
     }
     for (Candidate standby : pool.standbys) {
@@ -65,6 +66,13 @@ final class AssignmentSender {
         downlink.sendMessage(standby.session.connectionId, new ServiceEvidence(entries));
       }
     }
+  }
+
+  /** A head that is added may replace one that failed before its block moved to this edge. */
+  private static boolean isStartingForLoss(long nowUs, Term term) {
+    return !term.planned
+        && !term.head.adopted
+        && (!term.isConfirmed() || nowUs - term.head.activeSinceUs < LIMIT_US);
   }
 
   /** Lists the senders, and the lost ones that need a start. A replaced one is not watched. */

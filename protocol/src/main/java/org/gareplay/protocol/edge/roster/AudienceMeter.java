@@ -17,6 +17,12 @@ final class AudienceMeter {
 
   private static final long MIN_SAMPLE_US = 3 * Heartbeat.STANDBY_INTERVAL_US;
 
+  /**
+   * A sample ends this long after it has enough frames. Earlier, it would hold only the standbys
+   * that reported during a burst, whose counts include frames that the head has not reported yet.
+   */
+  private static final long REPORT_DELAY_US = 2 * Heartbeat.STANDBY_INTERVAL_US;
+
   /** What one standby has received while the head's total rose from one count to the other. */
   private static final class Reception {
     long startSentCount;
@@ -29,6 +35,10 @@ final class AudienceMeter {
   private long sentCount;
   private long sampledSentCount;
   private long sampledAtUs;
+
+  /** When the current sample last had too few frames. */
+  private long incompleteAtUs;
+
   private double previousShare = Double.NaN;
   private double latestShare = Double.NaN;
 
@@ -62,7 +72,8 @@ final class AudienceMeter {
 
   /** Ends the current sample if it is long enough, and returns whether that gave a new share. */
   boolean takeSample(long nowUs) {
-    if (nowUs - sampledAtUs < MIN_SAMPLE_US || sentCount - sampledSentCount < MIN_FRAME_COUNT) {
+    incompleteAtUs = sentCount - sampledSentCount < MIN_FRAME_COUNT ? nowUs : incompleteAtUs;
+    if (nowUs - sampledAtUs < MIN_SAMPLE_US || nowUs - incompleteAtUs < REPORT_DELAY_US) {
       return false;
     }
     receptionsByPhoneId

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
@@ -65,6 +66,17 @@ final class ClaimHandler {
 
   void setExpectedIds(List<Integer> senderIds) {
     expectedIds = senderIds;
+  }
+
+  /** Returns how many heads leave a new one for each sender that fails during its block's move. */
+  int countExpectedHeads() {
+    long unexpectedCount =
+        roster.heads.stream()
+            .filter(head -> head.adopted && !expectedIds.contains(head.session.phoneId))
+            .count();
+    return expectedIds.isEmpty()
+        ? 0
+        : (int) Math.min(HeadAssignment.MAX_HEAD_COUNT, expectedIds.size() + unexpectedCount);
   }
 
   /** Notes that a sender without a term here was heard {@code ageUs} before a report. */
@@ -126,6 +138,11 @@ final class ClaimHandler {
     if (term == null) {
       return;
     }
+    if (!term.isConfirmed() && term.reported && candidate.isClaiming()) {
+      // Its own start may have crossed its appointment, and may have been for another sender.
+      roster.reportPredecessor(term);
+      term.startedAtUs = Math.min(term.startedAtUs, candidate.getReportedAtUs());
+    }
     if (!term.isConfirmed() || term.overdue) {
       term.head.activeSinceUs = nowUs;
       term.overdue = false;
@@ -168,9 +185,9 @@ final class ClaimHandler {
               new Head(candidate, startedAtUs, false),
               lost == null ? index : lost.position,
               lost);
-      // The phone may have started for another sender, and takes the position and share of this
-      // one.
-      if (lost != null && lost.position != index) {
+      // The phone may have started for another sender, and takes the share of this one.
+      // A new edge does not know the senders that have not arrived.
+      if (lost != null && (lost.position != index || !arriving)) {
         host.onHeadReplaced(session.phoneId, lost.getPhoneId());
       }
       return term;

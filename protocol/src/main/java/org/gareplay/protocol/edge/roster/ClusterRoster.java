@@ -314,7 +314,8 @@ public final class ClusterRoster {
   }
 
   /** Replaces faulty heads, fills the vacancies, and rotates duty. */
-  public void updateHeads(long nowUs, int headCount, ClusterSchedule schedule) {
+  public void updateHeads(long nowUs, int plannedCount, ClusterSchedule schedule) {
+    int headCount = Math.max(plannedCount, claims.countExpectedHeads());
     if (Head.areMostLagging(detector.getHeardAtUs(), roster.heads, Head.MAX_QUEUE_DELAY_US)) {
       congestedAtUs = nowUs;
     }

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.gareplay.protocol.edge.roster.Term.Loss;
 import org.gareplay.protocol.edge.roster.Term.State;
 import org.gareplay.protocol.edge.session.TokenBucket;
+import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
@@ -147,15 +148,24 @@ final class Failover {
             found == Loss.NONE && getLastEvidenceUs(term, term.loss) <= term.lostAtUs
                 ? term.loss
                 : found;
+        // A stand-in that has ended before the verdict does not replace the sender.
+        term.replacedAtUs =
+            term.loss == Loss.NONE && loss != Loss.NONE ? Times.NEVER_US : term.replacedAtUs;
         term.verdictSinceUs = loss == term.loss ? term.verdictSinceUs : nowUs;
         term.loss = loss;
         term.lostAtUs = getLastEvidenceUs(term, loss);
+        term.missedAtUs =
+            Math.max(
+                term.lostAtUs + (term.overdue ? Heartbeat.INTERVAL_US : 0),
+                loss == Loss.TRANSMITTER
+                    ? phone.getWitnessedAtUs() + detector.getTurnGapUs()
+                    : Times.NEVER_US);
         term.attemptCount = term.loss == Loss.NONE ? 0 : term.attemptCount;
         term.served |=
             phone.getWitnessedAtUs() > term.startedAtUs - Heartbeat.INTERVAL_US
                 && phone.getReceivingAtUs() > term.startedAtUs - SILENCE_US;
       }
-      if (term.served && term.predecessor != null) {
+      if (term.served && term.isActive() && term.predecessor != null) {
         term.predecessor.replacedAtUs = Math.max(term.predecessor.replacedAtUs, term.startedAtUs);
       }
     }
@@ -185,13 +195,15 @@ final class Failover {
       reviewStandIn(nowUs, term);
     } else if (term.getState() == State.RELEASED) {
       Candidate phone = term.candidate;
+      // The turn clock lags by the least delay, and a dismissal arrives after the mean delay.
+      RoundTripEstimator roundTrip = phone.session.roundTrip;
+      long stoppedAtUs =
+          term.getEndedAtUs() + (roundTrip.getSmoothedUs() - roundTrip.getMinimumUs()) / 2;
       // A member sends no heartbeats, so the confirmation of its dismissal stands for them.
       boolean received =
-          phone.getReceivingAtUs() >= term.getEndedAtUs() - Heartbeat.INTERVAL_US
+          phone.getReceivingAtUs() >= stoppedAtUs - Heartbeat.INTERVAL_US
               || (phone.getDuty() == Duty.MEMBER && !phone.isDismissalPending());
-      if (!term.served
-          || ownedElsewhere
-          || (received && phone.getWitnessedAtUs() >= term.getEndedAtUs())) {
+      if (!term.served || ownedElsewhere || (received && phone.getWitnessedAtUs() >= stoppedAtUs)) {
         roster.removeTerm(term);
       } else if (term.loss != Loss.NONE) {
         term.setState(nowUs, State.LOST);
@@ -283,14 +295,20 @@ final class Failover {
       return false;
     }
     int index = roster.terms.indexOf(term);
+    // A lost link may prove to be a stall and a later crash, which only the later start follows.
+    long minStartUs =
+        Math.min(
+            lost.candidate.getWitnessedAtUs() + detector.getTurnGapUs(),
+            term.startedAtUs - 2 * Heartbeat.INTERVAL_US);
     return roster.findTerm(
             other ->
                 other != term
                     && other.predecessor == lost
                     && other.isActive()
+                    && (!lost.overdue || other.startedAtUs > minStartUs)
                     && (lost.loss == Loss.NONE
                         ? Math.abs(other.startedAtUs - term.startedAtUs) < SILENCE_US
-                        : Math.min(other.startedAtUs, term.startedAtUs) > lost.lostAtUs)
+                        : Math.min(other.startedAtUs, term.startedAtUs) > lost.missedAtUs)
                     && (term.served
                         ? other.served
                             && other.isWorking()

@@ -57,6 +57,11 @@ final class FailureDetector {
     return cycleUs;
   }
 
+  /** Returns the usual time between two turns or beacons of a sender. */
+  long getTurnGapUs() {
+    return Math.max(cycleUs, 2 * Heartbeat.INTERVAL_US);
+  }
+
   /** Returns the longest time between two frames of a sender, busy or idle. */
   long getFrameGapUs() {
     return cycleUs + 2 * Heartbeat.INTERVAL_US;
@@ -200,16 +205,24 @@ final class FailureDetector {
    * trip.
    */
   boolean hasStopped(Term term) {
-    return getOverdueUs(term) > LIMIT_US
+    // It may have crashed during a stall, until peers have heard it outlast the longest one.
+    long outlivedUs = term.candidate.getWitnessedAtUs() - term.heardAtUs;
+    boolean undecided = term.loss == Loss.LINK && outlivedUs > 0 && outlivedUs < LIMIT_US;
+    return getOverdueUs(term) > (undecided ? 2 * LIMIT_US : LIMIT_US)
         || (term.overdue
             && getUnheardUs(term) > 2 * getMinRadioTimeoutUs()
             && (term.isReplaced()
                 || pool.standbys.stream().anyMatch(phone -> phone.getDuty() == Duty.STANDBY)));
   }
 
-  /** Returns whether a fault of a sender's radio has outlasted every burst of loss. */
+  /**
+   * Returns whether a fault of a sender's radio has outlasted every burst of loss. A burst hits one
+   * receiver, so the peers' silence needs less margin than the sender's own.
+   */
   boolean hasLastingRadioFault(Term term) {
-    return Math.max(getUnheardUs(term), getReceptionGapUs(term)) > 2 * radioTimeoutUs;
+    return getReceptionGapUs(term) > 2 * radioTimeoutUs
+        || getUnheardUs(term)
+            > Math.min(2 * radioTimeoutUs, Math.max(LIMIT_US, 2 * getMinRadioTimeoutUs()));
   }
 
   /**

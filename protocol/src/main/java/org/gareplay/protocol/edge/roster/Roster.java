@@ -88,7 +88,7 @@ final class Roster {
         other ->
             other.predecessor == term
                 && other.isWorking()
-                && (other.startedAtUs > term.lostAtUs || (other.planned && term.isWorking())));
+                && (other.startedAtUs > term.missedAtUs || (other.planned && term.isWorking())));
   }
 
   /** A term that has never served leaves its predecessor's loss open, and adds none. */
@@ -145,7 +145,13 @@ final class Roster {
   Term appointStandby(long nowUs, Candidate standby, int position, @Nullable Term predecessor) {
     Term term = beginTerm(nowUs, new Head(standby, nowUs, false), position, predecessor);
     reportAppointment(term);
-    // With too few standbys, a start is for no particular one of the losses.
+    reportPredecessor(term);
+    return term;
+  }
+
+  /** Names whose share a sender takes. With too few standbys, that is no particular lost one's. */
+  void reportPredecessor(Term term) {
+    Term predecessor = term.predecessor;
     if (predecessor != null
         && (predecessor.isWorking()
             || terms.stream()
@@ -156,7 +162,6 @@ final class Roster {
                 <= pool.standbys.size() + (term.getState() == State.HEAD ? 1 : 0))) {
       host.onHeadReplaced(term.getPhoneId(), predecessor.getPhoneId());
     }
-    return term;
   }
 
   /** Moves the stand-in of a planned handover to the position of {@code lost}. */
@@ -231,6 +236,7 @@ final class Roster {
     term.setState(lostAtUs, State.LOST);
     term.loss = Term.Loss.LINK;
     term.lostAtUs = lostAtUs;
+    term.missedAtUs = lostAtUs;
     term.served = true;
     terms.add(term);
   }

@@ -29,7 +29,10 @@ final class Term {
 
   final Head head;
   final Candidate candidate;
-  final long startedAtUs;
+
+  /** When it was appointed, or when the phone had started by itself. */
+  long startedAtUs;
+
   int position;
 
   /** The term whose loss or handover it started for. */
@@ -49,8 +52,11 @@ final class Term {
   /** When its newest message arrived while it was watched. */
   long heardAtUs;
 
-  /** The last evidence of the part that has failed. Only a later start replaces the sender. */
+  /** The last evidence of the part that has failed. */
   long lostAtUs = Times.NEVER_US;
+
+  /** When the first evidence was missing. Only a later start certainly follows the fault. */
+  long missedAtUs = Times.NEVER_US;
 
   /** When the latest term began that has served in its place. */
   long replacedAtUs = Times.NEVER_US;
@@ -112,7 +118,7 @@ final class Term {
 
   /** Returns whether another term has served in its place since its latest loss. */
   boolean isReplaced() {
-    return replacedAtUs > lostAtUs;
+    return replacedAtUs > missedAtUs;
   }
 
   /** Returns whether it is active, and nothing shows that it has failed. */

@@ -73,6 +73,10 @@ final class SenderMonitor {
 
   private int standbyCount;
   private int headCount;
+
+  /** Until then standbys may listen. A new edge lists them later than the heads. */
+  private long standbysUntilUs = Times.NEVER_US;
+
   private long turnTimeoutUs;
   private long receivedAtUs = Times.NEVER_US;
   private long headHeardAtUs = Times.NEVER_US;
@@ -107,6 +111,10 @@ final class SenderMonitor {
     int index = assignment.standbyIds().indexOf(sender.getPhoneId());
     rank = index >= 0 ? index : MAX_STANDBY_COUNT + random.nextInt(MAX_STANDBY_COUNT);
     standbyCount = assignment.standbyIds().size();
+    standbysUntilUs =
+        standbyCount > 0
+            ? Times.FOREVER_US
+            : Math.min(standbysUntilUs, timer.getNowUs() + 2 * LIMIT_US);
     headCount = assignment.headIds().size();
     turnTimeoutUs =
         Math.max(MIN_TURN_TIMEOUT_US, assignment.schedule().getCycleUs() + TURN_MARGIN_US);
@@ -240,7 +248,7 @@ final class SenderMonitor {
   void sendReports() {
     updateService();
     long dueUs = answerDueUs;
-    if (isWatched() && standbyCount > 0) {
+    if (isWatched() && timer.getNowUs() < standbysUntilUs) {
       long impairedUs =
           standInHeardAtUs > servingAtUs
               ? Times.FOREVER_US
