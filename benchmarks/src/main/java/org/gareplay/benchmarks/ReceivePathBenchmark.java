@@ -3,6 +3,7 @@ package org.gareplay.benchmarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
@@ -37,6 +38,26 @@ public final class ReceivePathBenchmark {
     }
   }
 
+  /** Prints the rate of distinct input times, and how long frames waited for their batches. */
+  private static void printWakeups(PhoneRecorder.Recording member) {
+    List<PhoneRecorder.Call> inputs =
+        member.calls().stream().filter(call -> call.method().getName().startsWith("on")).toList();
+    LongSummaryStatistics wakeupTimesUs =
+        inputs.stream().mapToLong(call -> (long) call.values()[0]).distinct().summaryStatistics();
+    LongSummaryStatistics delaysUs =
+        inputs.stream()
+            .filter(call -> call.method().getName().equals("onRadioFrame"))
+            .mapToLong(call -> (long) call.values()[0] - (long) call.values()[1])
+            .summaryStatistics();
+    double durationS = (wakeupTimesUs.getMax() - wakeupTimesUs.getMin()) / 1e6;
+    System.out.printf(
+        "Wakeups: %.0f a second, for %.0f frames%n",
+        wakeupTimesUs.getCount() / durationS, delaysUs.getCount() / durationS);
+    System.out.printf(
+        "Delay of a frame: mean %.1f ms, maximum %.1f ms%n",
+        delaysUs.getAverage() / 1e3, delaysUs.getMax() / 1e3);
+  }
+
   private static void measureScenario(List<String> overrides)
       throws IOException, InterruptedException {
     Scenario scenario = ScenarioParser.readFile(Path.of("scenarios/cluster.json"), overrides);
@@ -44,7 +65,9 @@ public final class ReceivePathBenchmark {
     Simulation.runSimulation(
         scenario, SimulationOptions.createDefault(OUTPUT_DIRECTORY, 1), recorder);
     Path file = OUTPUT_DIRECTORY.resolve("member.recording");
-    RecordingFile.writeFile(file, recorder.selectMember());
+    PhoneRecorder.Recording member = recorder.selectMember();
+    RecordingFile.writeFile(file, member);
+    printWakeups(member);
     ProcessBuilder replay =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -6,19 +6,22 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.gareplay.protocol.phone.ConnectionState;
+import org.gareplay.protocol.phone.FrameCoalescing;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.radio.EncodedFrame;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link PhoneNode} in real time. Input from any thread passes through a bounded inbox, and
- * the driver's monitor serialises the event loops that drain it. The frames of a {@link
- * PolledRadio} bypass the inbox.
+ * the driver's monitor serialises the event loops that drain it. Frames wake the node as its {@link
+ * FrameCoalescing} allows. Those of a {@link PolledRadio}, which batches them itself, bypass the
+ * inbox.
  */
 public final class PhoneDriver implements AutoCloseable {
   /** A call on the node, made on an event loop. */
@@ -53,6 +56,8 @@ public final class PhoneDriver implements AutoCloseable {
 
   private static final long MAX_SENDER_CREDIT_US = 1_000_000;
 
+  private record Reception(EncodedFrame frame, float rssiDbm, long receivedAtNs) {}
+
   private final EventLoopGroup loops;
 
   private final Device device;
@@ -62,12 +67,18 @@ public final class PhoneDriver implements AutoCloseable {
   private final PhoneNode node;
   private final Queue<Command> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<Command> urgentInbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Reception> receptions = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inboxBytes = new AtomicInteger();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Runnable drainTask = this::onDrainDue;
   private volatile EventLoop loop;
   private volatile boolean paused;
   private volatile boolean closed;
+  private volatile FrameCoalescing coalescing = FrameCoalescing.NONE;
+
+  /** When the latest batch began. The node wakes one interval later, to look for held frames. */
+  private volatile long batchAtUs = Times.NEVER_US;
+
   private boolean head;
   private long nowUs = Long.MIN_VALUE;
   private long senderUntilUs = Long.MIN_VALUE;
@@ -93,7 +104,7 @@ public final class PhoneDriver implements AutoCloseable {
       inbox.add(PhoneNode::start);
       scheduleDrain();
       device.tower().start(this::onTowerMessage);
-      device.radio().start(polledRadio == null ? this::enqueueFrame : this::handleFrame);
+      device.radio().start(polledRadio == null ? this::enqueueFrame : this::onPolledFrame);
     }
   }
 
@@ -126,20 +137,37 @@ public final class PhoneDriver implements AutoCloseable {
   }
 
   private void enqueueFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
-    if (paused || !reserveInboxBytes(frame)) {
+    if (closed || paused || !reserveInboxBytes(frame)) {
       return;
     }
-    submitCommand(
-        (target, timeUs) -> {
-          releaseInboxBytes(frame);
-          handleFrame(frame, rssiDbm, receivedAtNs);
-        });
+    EncodedFrame encoded = new EncodedFrame(frame);
+    receptions.add(new Reception(encoded, rssiDbm, receivedAtNs));
+    // Read after the insertion: a wakeup that has missed the frame is then in the past.
+    long timeUs = device.clock().applyAsLong(System.nanoTime());
+    if (coalescing.getDueUs(timeUs, batchAtUs, encoded) <= timeUs) {
+      scheduleDrain();
+    }
   }
 
-  private void handleFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
+  private void deliverBatch() {
+    if (!receptions.isEmpty()) {
+      batchAtUs = readClockUs();
+    }
+    for (int count = 0; count < MAX_BATCH_SIZE && !receptions.isEmpty(); count++) {
+      Reception reception = receptions.remove();
+      releaseInboxBytes(reception.frame.getBytes());
+      handleFrame(reception.frame, reception.rssiDbm, reception.receivedAtNs);
+    }
+  }
+
+  private void onPolledFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
+    handleFrame(new EncodedFrame(frame), rssiDbm, receivedAtNs);
+  }
+
+  private void handleFrame(EncodedFrame frame, float rssiDbm, long receivedAtNs) {
     long receivedAtUs = Math.min(readClockUs(), device.clock().applyAsLong(receivedAtNs));
     monitor.onFrame(nowUs - receivedAtUs);
-    node.onRadioFrame(nowUs, receivedAtUs, new EncodedFrame(frame), rssiDbm);
+    node.onRadioFrame(nowUs, receivedAtUs, frame, rssiDbm);
   }
 
   /** Tower messages overtake frames: they time round trips and appoint heads. */
@@ -234,6 +262,8 @@ public final class PhoneDriver implements AutoCloseable {
       }
       if (polledRadio != null) {
         polledRadio.pollFrames();
+      } else {
+        deliverBatch();
       }
       if (getTimerDueUs() <= readClockUs()) {
         node.onTimer(nowUs);
@@ -241,6 +271,7 @@ public final class PhoneDriver implements AutoCloseable {
     } catch (RuntimeException e) {
       onNodeException(e);
     }
+    coalescing = node.getFrameCoalescing();
     readClockUs();
     EventLoop selectedLoop = selectLoop();
     if (selectedLoop != loop) {
@@ -249,7 +280,7 @@ public final class PhoneDriver implements AutoCloseable {
       wakeup = null;
     }
     scheduleWakeup();
-    if (!inbox.isEmpty()) {
+    if (!inbox.isEmpty() || (!receptions.isEmpty() && !isBatchPending())) {
       scheduleDrain();
     }
   }
@@ -265,7 +296,9 @@ public final class PhoneDriver implements AutoCloseable {
   private void scheduleWakeup() {
     long nowNs = System.nanoTime();
     long dueUs = Math.max(nowUs, Math.min(getTimerDueUs(), nowUs + MAX_TIMER_DELAY_US));
-    long dueNs = nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs));
+    long wakeupUs =
+        isBatchPending() ? Math.min(dueUs, batchAtUs + FrameCoalescing.INTERVAL_US) : dueUs;
+    long dueNs = nowNs + 1000 * (wakeupUs - device.clock().applyAsLong(nowNs));
     if (pollsPeriodically) {
       dueNs = nowNs + Math.min(dueNs - nowNs, loop.getTickDelayNs(nowNs));
     }
@@ -274,6 +307,10 @@ public final class PhoneDriver implements AutoCloseable {
       wakeup = new Wakeup(dueNs);
       loop.scheduleTask(dueNs, wakeup);
     }
+  }
+
+  private boolean isBatchPending() {
+    return batchAtUs + FrameCoalescing.INTERVAL_US > nowUs;
   }
 
   private void addSenderCredit() {

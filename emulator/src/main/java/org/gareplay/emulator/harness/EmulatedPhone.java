@@ -6,6 +6,7 @@ import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.FrameCoalescing;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
@@ -103,6 +104,11 @@ public final class EmulatedPhone implements PhoneNode {
     }
     long localUs = readClock(nowUs);
     node.onRadioFrame(localUs, localUs - (nowUs - receivedAtUs), frame, rssiDbm);
+  }
+
+  @Override
+  public FrameCoalescing getFrameCoalescing() {
+    return node.getFrameCoalescing();
   }
 
   @Override

@@ -15,10 +15,15 @@ import org.gareplay.protocol.content.ContentEngine;
 final class PhonePartition extends WindowTask implements FrameSink {
   private record TowerDelivery(long timeUs, int phone, VirtualPhone.PhoneInput input) {}
 
+  final FrameBatches batches;
+
   private final Channel channel;
   private final int firstPhone;
   private final VirtualPhone[] phones;
+
+  /** When the timer of each phone, or its batch, is due. */
   private final long[] timersUs;
+
   private final ArrayDeque<TowerDelivery> deliveries = new ArrayDeque<>();
 
   /** A lower bound of {@link #timersUs}. */
@@ -31,6 +36,7 @@ final class PhonePartition extends WindowTask implements FrameSink {
       IntFunction<ContentEngine> engines) {
     this.firstPhone = firstPhone;
     channel = context.harness().getChannel();
+    batches = new FrameBatches(phoneCount);
     timersUs = new long[phoneCount];
     Arrays.fill(timersUs, Long.MAX_VALUE);
     phones = new VirtualPhone[phoneCount];
@@ -45,8 +51,16 @@ final class PhonePartition extends WindowTask implements FrameSink {
     return phones[phone - firstPhone];
   }
 
-  void setTimer(int phone, long timeUs) {
-    timersUs[phone - firstPhone] = timeUs;
+  int getOffset(int phone) {
+    return phone - firstPhone;
+  }
+
+  long getTimerUs(int offset) {
+    return timersUs[offset];
+  }
+
+  void setTimer(int offset, long timeUs) {
+    timersUs[offset] = timeUs;
     minTimerUs = Math.min(minTimerUs, timeUs);
   }
 
@@ -77,7 +91,13 @@ final class PhonePartition extends WindowTask implements FrameSink {
   public void onFrame(int receiver, long timeUs, Frame frame, float rssiDbm) {
     deliverTowerMessages(timeUs);
     TransmissionTrace.countReception(frame);
-    getPhone(receiver).receiveFrame(timeUs, FrameAttachment.getEncodedFrame(frame), rssiDbm);
+    int offset = getOffset(receiver);
+    if (timersUs[offset] < timeUs) {
+      phones[offset].runTimers(timeUs - 1);
+    }
+    // A frame that is due at once gets a timer too, so the frames of an aggregate share a batch.
+    long dueUs = batches.addFrame(offset, timeUs, FrameAttachment.getEncodedFrame(frame), rssiDbm);
+    setTimer(offset, Math.min(timersUs[offset], dueUs));
   }
 
   private void deliverTowerMessages(long beforeUs) {

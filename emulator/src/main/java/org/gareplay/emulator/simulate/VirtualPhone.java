@@ -23,7 +23,9 @@ final class VirtualPhone implements PhoneHost {
   private final SimulationContext context;
   private final PhonePartition partition;
   private final Channel channel;
+  private final FrameBatches batches;
   private final int index;
+  private final int offset;
   private final ContentEngine engine;
   private final Counters earlierCounters = new Counters();
 
@@ -34,7 +36,6 @@ final class VirtualPhone implements PhoneHost {
   private @Nullable EmulatedPhone process;
   private boolean isPaused;
   private long nowUs;
-  private long timerUs = Long.MAX_VALUE;
 
   /** A call into the phone's process. */
   interface PhoneInput {
@@ -46,6 +47,8 @@ final class VirtualPhone implements PhoneHost {
     this.context = context;
     this.partition = partition;
     this.index = index;
+    offset = partition.getOffset(index);
+    batches = partition.batches;
     this.engine = engine;
     channel = context.harness().getChannel();
   }
@@ -73,11 +76,17 @@ final class VirtualPhone implements PhoneHost {
     process = null;
     isPaused = false;
     deferredInputs.clear();
+    batches.stopReception(offset);
     setTimer(Long.MAX_VALUE);
   }
 
   void setPaused(long timeUs, boolean paused) {
     isPaused = paused;
+    if (paused) {
+      batches.stopReception(offset);
+    } else if (process != null) {
+      batches.setCoalescing(offset, process.getFrameCoalescing());
+    }
     setTimer(paused ? Long.MAX_VALUE : timeUs);
     if (!paused) {
       deferredInputs.forEach(input -> handleInput(timeUs, input));
@@ -106,27 +115,31 @@ final class VirtualPhone implements PhoneHost {
     } else if (process != null) {
       runTimers(timeUs);
       nowUs = timeUs;
+      if (!batches.isEmpty(offset)) {
+        batches.deliverFrames(offset, timeUs, process);
+      }
       input.applyTo(process, timeUs);
-      setTimer(Math.max(timeUs, process.getNextTimerUs()));
+      finishCall(process, timeUs);
     }
   }
 
-  void receiveFrame(long timeUs, EncodedFrame frame, float rssiDbm) {
-    if (process != null && !isPaused) {
-      runTimers(timeUs);
-      nowUs = timeUs;
-      process.onRadioFrame(timeUs, timeUs, frame, rssiDbm);
-      setTimer(Math.max(timeUs, process.getNextTimerUs()));
-    }
-  }
-
-  /** Fires the timers that are due at or before {@code timeUs}. */
+  /** Delivers the batches and fires the timers that are due at or before {@code timeUs}. */
   void runTimers(long timeUs) {
-    while (timerUs <= timeUs && process != null) {
-      nowUs = timerUs;
-      process.onTimer(nowUs);
-      setTimer(Math.max(nowUs + WindowTask.MIN_TIMER_INTERVAL_US, process.getNextTimerUs()));
+    while (partition.getTimerUs(offset) <= timeUs && process != null) {
+      nowUs = partition.getTimerUs(offset);
+      if (batches.isEmpty(offset)) {
+        process.onTimer(nowUs);
+        finishCall(process, nowUs + WindowTask.MIN_TIMER_INTERVAL_US);
+      } else {
+        batches.deliverFrames(offset, nowUs, process);
+        finishCall(process, nowUs);
+      }
     }
+  }
+
+  private void finishCall(EmulatedPhone running, long minTimerUs) {
+    batches.setCoalescing(offset, running.getFrameCoalescing());
+    setTimer(Math.max(minTimerUs, running.getNextTimerUs()));
   }
 
   @Override
@@ -169,9 +182,6 @@ final class VirtualPhone implements PhoneHost {
   }
 
   private void setTimer(long timeUs) {
-    if (timeUs != timerUs) {
-      timerUs = timeUs;
-      partition.setTimer(index, timeUs);
-    }
+    partition.setTimer(offset, timeUs);
   }
 }

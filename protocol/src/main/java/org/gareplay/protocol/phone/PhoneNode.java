@@ -21,6 +21,11 @@ public interface PhoneNode {
     onRadioFrame(nowUs, frame.getBytes(), rssiDbm);
   }
 
+  /** Returns which frames may wait for a batch. It can change with each call of another method. */
+  default FrameCoalescing getFrameCoalescing() {
+    return FrameCoalescing.NONE;
+  }
+
   void onTowerMessage(long nowUs, int edgeId, byte[] message);
 
   void onTimer(long nowUs);

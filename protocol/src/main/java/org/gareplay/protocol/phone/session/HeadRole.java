@@ -98,6 +98,16 @@ public final class HeadRole {
     return isActive() && assignment != null && assignment.headIds().size() == 1;
   }
 
+  /** Returns whether the phone is a head or a standby. */
+  public boolean hasAssignment() {
+    return assignment != null;
+  }
+
+  /** Returns whether the phone answers the next frame of a head with a probe. */
+  public boolean isProbeDue() {
+    return probeRequested && assignment != null;
+  }
+
   public boolean isActive() {
     return duty.isTransmitting();
   }
