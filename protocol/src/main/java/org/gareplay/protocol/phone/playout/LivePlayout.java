@@ -10,6 +10,7 @@ import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
@@ -157,8 +158,8 @@ public final class LivePlayout {
     }
   }
 
-  /** Handles a new, verified record. */
-  public void onRecord(SignedRecord record) {
+  /** Handles a new, verified record, and returns whether {@link #onTimer} must follow at once. */
+  public boolean onRecord(SignedRecord record) {
     RecordBody body = record.getBody();
     if (body instanceof Directory) {
       // A stream that an operator resumes is watched from then on.
@@ -170,6 +171,9 @@ public final class LivePlayout {
     } else if (cursor != null && body instanceof Manifest manifest) {
       cursor.onManifest(manifest);
     }
+    return body instanceof Manifest manifest
+        ? manifest.segment().streamId() == getStreamId()
+        : !(body instanceof GenerationAnnouncement);
   }
 
   /** Starts again after a key's revocation, if its records led the cursor into the future. */
