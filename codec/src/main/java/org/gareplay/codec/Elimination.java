@@ -52,10 +52,11 @@ final class Elimination {
     }
     NullSpace nullSpace =
         new NullSpace(Arrays.copyOf(missingColumns, missingCount), missingCount - pivotCount);
+    Matrix basis = nullSpace.getBasis();
     for (int index = 0; index < nullSpace.getDimension(); index++) {
-      nullSpace.setElement(index, freeColumns[index], 1);
+      basis.addElement(freeColumns[index], index, 1);
       for (int row = 0; row < pivotCount; row++) {
-        nullSpace.setElement(index, pivotColumns[row], matrix.getElement(row, freeColumns[index]));
+        basis.addElement(pivotColumns[row], index, matrix.getElement(row, freeColumns[index]));
       }
     }
     return nullSpace;

@@ -21,18 +21,23 @@ final class Matrix {
 
   /** Resizes the matrix and sets each element to 0. */
   void resetSize(int newRowCount, int newWordsPerRow) {
+    int wordCount = newRowCount * newWordsPerRow;
+    wrapWords(
+        words.length < wordCount ? new long[2 * wordCount] : words, newRowCount, newWordsPerRow);
+    Arrays.fill(words, 0, wordCount, 0);
+    for (int row = 0; row < rowCount; row++) {
+      originalRows[row] = row;
+    }
+  }
+
+  /** Operates on {@code newWords} from now on, so that their owner needs no scratch memory. */
+  void wrapWords(long[] newWords, int newRowCount, int newWordsPerRow) {
+    words = newWords;
     rowCount = newRowCount;
     wordsPerRow = newWordsPerRow;
-    if (words.length < rowCount * wordsPerRow) {
-      words = new long[2 * rowCount * wordsPerRow];
-    }
     if (originalRows.length < rowCount) {
       originalRows = new int[2 * rowCount];
       factors = new byte[2 * rowCount];
-    }
-    Arrays.fill(words, 0, rowCount * wordsPerRow, 0);
-    for (int row = 0; row < rowCount; row++) {
-      originalRows[row] = row;
     }
   }
 

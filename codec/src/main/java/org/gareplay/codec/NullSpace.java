@@ -10,21 +10,23 @@ final class NullSpace {
   /** The coordinates at which a basis vector can be non-zero, one per matrix row. */
   private final int[] coordinates;
 
-  /** Has one further row, for the inner products with a constraint. */
-  private final Matrix basis = new Matrix();
+  /** The words of the basis. It has one further row, for the inner products with a constraint. */
+  private final long[] words;
 
   private int dimension;
 
-  /** Creates {@code dimension} zero vectors, which {@link #setElement} must make independent. */
+  /** Creates {@code dimension} zero vectors, which the caller must make independent. */
   NullSpace(int[] coordinates, int dimension) {
     this.coordinates = coordinates;
     this.dimension = dimension;
-    basis.resetSize(coordinates.length + 1, Gf256.countWords(dimension));
+    words = new long[(coordinates.length + 1) * Gf256.countWords(dimension)];
   }
 
-  /** Sets the element at {@code coordinates[coordinateIndex]}, which must still be zero. */
-  void setElement(int vectorIndex, int coordinateIndex, int element) {
-    basis.addElement(coordinateIndex, vectorIndex, element);
+  /** Returns a view that is valid until this thread's next call on any instance. */
+  Matrix getBasis() {
+    Matrix basis = Workspace.getCurrent().nullBasis;
+    basis.wrapWords(words, coordinates.length + 1, Gf256.countWords(dimension));
+    return basis;
   }
 
   int getDimension() {
@@ -33,20 +35,21 @@ final class NullSpace {
 
   /** Restricts the space to the vectors that are also orthogonal to {@code coefficients}. */
   void addConstraint(byte[] coefficients) {
+    Matrix basis = getBasis();
     int productRow = coordinates.length;
     int wordCount = Gf256.countWords(dimension);
     basis.storeCombination(productRow, coefficients, coordinates, wordCount);
     for (int column = dimension - 1; column >= 0; column--) {
       if (basis.getElement(productRow, column) != 0) {
         basis.eliminateColumn(productRow, column, 0, 0, wordCount);
-        removeZeroVector(column);
+        removeZeroVector(basis, column);
         return;
       }
     }
   }
 
   /** Moves the last basis vector into {@code column}. */
-  private void removeZeroVector(int column) {
+  private void removeZeroVector(Matrix basis, int column) {
     dimension--;
     for (int row = 0; column != dimension && row < coordinates.length; row++) {
       int element = basis.getElement(row, dimension);

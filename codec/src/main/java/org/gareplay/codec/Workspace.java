@@ -13,6 +13,7 @@ final class Workspace {
   final CoefficientVector term = new CoefficientVector();
 
   final Matrix coefficients = new Matrix();
+  final Matrix nullBasis = new Matrix();
   final Elimination elimination = new Elimination();
   final WordPacker packer = new WordPacker();
   final RowMultiplier multiplier = new RowMultiplier();
