@@ -26,13 +26,13 @@ public final class DemoMatch {
   private static final String SCENARIO =
       """
       {"layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
-       "streams": [{"name": "main", "mbps": 4, "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4],
+       "streams": [{"name": "main", "mbps": 3.2, "renditions_mbps": [2.4, 1.6, 0.8, 0.4],
                     "segment_ms": 200, "audience": 0.6},
-                   {"name": "goal", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
+                   {"name": "goal", "mbps": 0.8, "renditions_mbps": [0.4],
                     "segment_ms": 200, "audience": 0.2},
-                   {"name": "corner", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
+                   {"name": "corner", "mbps": 0.8, "renditions_mbps": [0.4],
                     "segment_ms": 200, "audience": 0.1},
-                   {"name": "wide", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
+                   {"name": "wide", "mbps": 0.8, "renditions_mbps": [0.4],
                     "segment_ms": 200, "audience": 0.1}]}
       """;
 
