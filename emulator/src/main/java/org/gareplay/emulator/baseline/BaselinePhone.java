@@ -125,7 +125,7 @@ final class BaselinePhone implements PhoneNode {
     if (frame.body() instanceof FrameBody.Data data) {
       onSymbol(nowUs, data, frame.senderId());
     } else if (frame.body() instanceof FrameBody.RecordCopy copy) {
-      onRecord(nowUs, copy.record());
+      copy.records().forEach(record -> onRecord(nowUs, record));
     } else if (frame.body() instanceof FrameBody.Feedback feedback) {
       onFeedback(nowUs, feedback.deficits(), frame.fromHead());
     } else if (frame.body() instanceof FrameBody.Beacon) {

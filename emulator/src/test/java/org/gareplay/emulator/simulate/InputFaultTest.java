@@ -234,10 +234,24 @@ class InputFaultTest extends SimulationFixture {
 
     @Override
     List<byte[]> interceptFrame(byte[] frame) {
-      FrameBody body = Frame.parseFrame(frame).body();
-      boolean isDropped =
-          (body instanceof FrameBody.RecordCopy copy && !acceptsRecord.test(copy.record()))
-              || (body instanceof FrameBody.Data data && !acceptsSymbol.test(data));
+      Frame parsed = Frame.parseFrame(frame);
+      if (parsed.body() instanceof FrameBody.RecordCopy copy) {
+        List<SignedRecord> accepted = copy.records().stream().filter(acceptsRecord).toList();
+        droppedCount += copy.records().size() - accepted.size();
+        return accepted.isEmpty()
+            ? List.of()
+            : List.of(
+                new Frame(
+                        parsed.senderId(),
+                        parsed.block(),
+                        parsed.fromHead(),
+                        parsed.powerDbm(),
+                        parsed.clockUs(),
+                        parsed.tag(),
+                        new FrameBody.RecordCopy(accepted))
+                    .toBytes());
+      }
+      boolean isDropped = parsed.body() instanceof FrameBody.Data data && !acceptsSymbol.test(data);
       droppedCount += isDropped ? 1 : 0;
       return isDropped ? List.of() : List.of(frame);
     }

@@ -76,9 +76,8 @@ public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
 
   /** Returns the channel time of a full aggregate of symbols. */
   public static int getTransmissionUs(RadioProfile radio, Rate rate, int symbolBytes) {
-    return radio.getAirtimeUs(
-            rate, radio.getAggregation() * (symbolBytes + Integer.BYTES + Frame.OVERHEAD_BYTES))
-        + RadioProfile.MEAN_ACCESS_DELAY_US;
+    return radio.getChannelTimeUs(
+        rate, radio.getAggregation() * (symbolBytes + Integer.BYTES + Frame.OVERHEAD_BYTES));
   }
 
   public static AirtimePlan readFrom(WireReader reader) {

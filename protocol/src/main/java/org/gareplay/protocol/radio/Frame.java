@@ -29,6 +29,9 @@ public record Frame(
   public static final int OVERHEAD_BYTES =
       RadioProfile.LINK_HEADER_BYTES + HEADER_BYTES + Long.BYTES + CHECKSUM_BYTES;
 
+  public static final int MAX_BODY_BYTES =
+      RadioProfile.MAX_FRAME_BYTES - HEADER_BYTES - CHECKSUM_BYTES;
+
   /** Creates a frame without a tag. */
   public Frame(
       int senderId, int block, boolean fromHead, int powerDbm, int clockUs, FrameBody body) {

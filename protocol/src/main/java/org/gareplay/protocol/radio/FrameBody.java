@@ -35,8 +35,7 @@ public sealed interface FrameBody {
               typeCode == Data.TYPE_CODE
                   ? null
                   : RateStep.VALUES.get(typeCode - Data.PROBE_TYPE_CODE));
-      case RecordCopy.TYPE_CODE ->
-          new RecordCopy(SignedRecord.parseRecord(reader.readBytes(reader.getRemaining())));
+      case RecordCopy.TYPE_CODE -> RecordCopy.readFrom(reader);
       case Feedback.TYPE_CODE ->
           new Feedback(
               reader.readInt32(),
@@ -106,9 +105,26 @@ public sealed interface FrameBody {
     }
   }
 
-  /** A record that the origin signed. */
-  record RecordCopy(SignedRecord record) implements FrameBody {
+  /** Records that the origin signed, each after its length. */
+  record RecordCopy(List<SignedRecord> records) implements FrameBody {
     static final int TYPE_CODE = 2;
+
+    public RecordCopy(SignedRecord record) {
+      this(Collections.singletonList(record));
+    }
+
+    private static RecordCopy readFrom(WireReader reader) {
+      List<SignedRecord> records = new ArrayList<>();
+      do {
+        records.add(SignedRecord.parseRecord(reader.readBytes(reader.readUint16())));
+      } while (reader.getRemaining() > 0);
+      return new RecordCopy(records);
+    }
+
+    /** Returns the bytes that {@code record} takes in a frame. */
+    public static int getEncodedLength(SignedRecord record) {
+      return Short.BYTES + record.getBytes().length;
+    }
 
     @Override
     public int getTypeCode() {
@@ -117,7 +133,8 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeBytes(record.getBytes());
+      records.forEach(
+          record -> writer.writeInt16(record.getBytes().length).writeBytes(record.getBytes()));
     }
   }
 

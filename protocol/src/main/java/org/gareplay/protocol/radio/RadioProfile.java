@@ -63,10 +63,14 @@ public record RadioProfile(
     return 20 + 4 * ((22 + 8 * psduBytes + bitsPerSymbol - 1) / bitsPerSymbol);
   }
 
+  /** Returns {@link #getAirtimeUs} and the mean access delay together. */
+  public int getChannelTimeUs(Rate rate, int psduBytes) {
+    return getAirtimeUs(rate, psduBytes) + MEAN_ACCESS_DELAY_US;
+  }
+
   /** Returns the mean interval between the full-size transmissions of a saturated sender. */
   public int getTransmissionIntervalUs(Rate rate) {
-    int psduBytes = getAggregation() * (MAX_FRAME_BYTES + LINK_HEADER_BYTES);
-    return getAirtimeUs(rate, psduBytes) + MEAN_ACCESS_DELAY_US;
+    return getChannelTimeUs(rate, getAggregation() * (MAX_FRAME_BYTES + LINK_HEADER_BYTES));
   }
 
   /** Returns how many full-size frames a saturated sender transmits per second. */

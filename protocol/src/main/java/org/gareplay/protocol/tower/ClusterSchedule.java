@@ -70,9 +70,13 @@ public record ClusterSchedule(
     return slotUs / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
   }
 
+  public int getRoundUs() {
+    return slotCount * getTurnUs();
+  }
+
   /** Returns the turns of the head at {@code position} among {@code headCount} heads. */
   public List<Turn> listTurns(int position, int headCount) {
-    int roundUs = slotCount * getTurnUs();
+    int roundUs = getRoundUs();
     List<Turn> turns = new ArrayList<>();
     slots.forEach(
         slot ->

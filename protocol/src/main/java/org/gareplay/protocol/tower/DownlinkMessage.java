@@ -8,6 +8,8 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -31,7 +33,9 @@ public sealed interface DownlinkMessage {
       case ProbeRequest.TYPE_CODE -> new ProbeRequest();
       case ServiceEvidence.TYPE_CODE -> ServiceEvidence.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
-          new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
+          new RecordDelivery(
+              SignedRecord.parseRecord(reader.readBlob()),
+              reader.readUint16() / RecordDelivery.COUNT_SCALE);
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
       case PushNotice.TYPE_CODE ->
@@ -73,7 +77,15 @@ public sealed interface DownlinkMessage {
 
     static TimeReply readFrom(WireReader reader) {
       long requestSentAtUs = reader.readInt64();
+      // The phone's clock follows it, and must stay valid in a Heartbeat.
       long edgeTimeUs = reader.readInt64();
+      if (edgeTimeUs < -Times.MAX_US / 2 || edgeTimeUs > Times.MAX_US / 2) {
+        throw new MalformedMessageException(
+            "edgeTimeUs is "
+                + edgeTimeUs
+                + ", expected a magnitude of at most "
+                + Times.MAX_US / 2);
+      }
       int flags = reader.readUint8();
       return new TimeReply(
           requestSentAtUs,
@@ -257,16 +269,17 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** Delivers a signed record; a head broadcasts it {@code broadcastCount} times. */
-  record RecordDelivery(SignedRecord record, int broadcastCount) implements DownlinkMessage {
+  /** Delivers a signed record; a head broadcasts it {@code broadcastCount} times on average. */
+  record RecordDelivery(SignedRecord record, double broadcastCount) implements DownlinkMessage {
     static final int TYPE_CODE = 5;
+    static final double COUNT_SCALE = 256;
 
     @Override
     public byte[] toBytes() {
       return new WireWriter()
           .writeInt8(TYPE_CODE)
           .writeBlob(record.getBytes())
-          .writeInt8(broadcastCount)
+          .writeInt16((int) Math.min(0xffff, Math.round(COUNT_SCALE * broadcastCount)))
           .toByteArray();
     }
   }

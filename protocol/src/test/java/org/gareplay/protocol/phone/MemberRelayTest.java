@@ -230,7 +230,8 @@ class MemberRelayTest {
     network.runFor(SECOND_US);
 
     assertThat(member.listBroadcasts(FrameBody.RecordCopy.class))
-        .map(copy -> copy.record().getBody())
+        .flatMap(FrameBody.RecordCopy::records)
+        .map(record -> record.getBody())
         .filteredOn(Manifest.class::isInstance)
         .map(body -> ((Manifest) body).segment())
         .containsOnly(requested.getManifest().segment());

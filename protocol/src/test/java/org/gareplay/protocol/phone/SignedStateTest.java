@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
@@ -125,6 +126,17 @@ class SignedStateTest {
     assertThat(phone.failures).containsExactly(PhoneListener.Failure.WRONG_ORIGIN_KEY);
     assertThat(phone.directories).isEmpty();
     assertThat(phone.playouts).isEmpty();
+  }
+
+  @Test
+  void shouldVerifyOnlyOneOfTheForgedRecordsInAFrame() {
+    TestPhone phone = network.addMember();
+    SignedRecord forged =
+        SignedRecord.signRecord(
+            new Directory(99, 1, 2000, List.of()), 0, 0, TestOrigin.getPrivateKey(9));
+    phone.receiveFromHead(new FrameBody.RecordCopy(Collections.nCopies(12, forged)));
+
+    assertThat(phone.getCounter("records_rejected")).isOne();
   }
 
   @Test

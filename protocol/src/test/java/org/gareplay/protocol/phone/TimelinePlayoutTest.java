@@ -97,7 +97,8 @@ class TimelinePlayoutTest {
     phone.receiveFilter =
         frame ->
             !(frame.body() instanceof FrameBody.RecordCopy copy
-                && copy.record().getBody() instanceof Manifest);
+                && copy.records().stream()
+                    .anyMatch(record -> record.getBody() instanceof Manifest));
     network.runFor(2 * SEGMENT_US);
     setIsolated(true);
 

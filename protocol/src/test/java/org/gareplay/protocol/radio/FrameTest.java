@@ -110,13 +110,21 @@ class FrameTest {
   }
 
   @Test
-  void shouldCarryRecordUnchanged() {
-    SignedRecord record = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
-    byte[] bytes = encodeHex("05 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
+  void shouldCarryRecordsUnchanged() {
+    SignedRecord first = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
+    SignedRecord second = SignedRecord.signRecord(Directory.EMPTY, 2, 0, new byte[32]);
+    byte[] bytes =
+        encodeHex(
+            "05 02"
+                + HEADER_FIELDS
+                + ("0060" + Hex.toHexString(first.getBytes()))
+                + ("0060" + Hex.toHexString(second.getBytes())));
 
-    assertThat(createFrame(false, new FrameBody.RecordCopy(record)).toBytes()).isEqualTo(bytes);
-    assertThat(((FrameBody.RecordCopy) Frame.parseFrame(bytes).body()).record().getBytes())
-        .isEqualTo(record.getBytes());
+    assertThat(createFrame(false, new FrameBody.RecordCopy(List.of(first, second))).toBytes())
+        .isEqualTo(bytes);
+    assertThat(((FrameBody.RecordCopy) Frame.parseFrame(bytes).body()).records())
+        .map(SignedRecord::getBytes)
+        .containsExactly(first.getBytes(), second.getBytes());
   }
 
   @Test

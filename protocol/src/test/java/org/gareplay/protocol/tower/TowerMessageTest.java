@@ -130,8 +130,8 @@ class TowerMessageTest {
             "04 0005 00001000 0002 0001 0003 18 fd 8001 30 1e 0320"
                 + "0002 00000009 ffffffff 0001 00000007 01 01"),
         arguments(
-            new DownlinkMessage.RecordDelivery(record, 3),
-            "05 00000060" + Hex.toHexString(record.getBytes()) + "03"),
+            new DownlinkMessage.RecordDelivery(record, 3.25),
+            "05 00000060" + Hex.toHexString(record.getBytes()) + "0340"),
         arguments(
             new DownlinkMessage.Stripe(1, 2, true, 3, List.of(new byte[] {4, 5})),
             "07 0000000000000001 0000000000000002 01 00 0003 0001 0002 0405"),
@@ -222,6 +222,14 @@ class TowerMessageTest {
   void shouldKeepCodesOfRecordKinds(RecordKey.Kind kind, byte expectedCode) {
     assertThat(new UplinkMessage.RecordRequest(new RecordKey(kind, 0)).toBytes()[1])
         .isEqualTo(expectedCode);
+  }
+
+  @Test
+  void shouldRejectEdgeTimeThatAHeartbeatCannotRepeat() {
+    byte[] bytes = new DownlinkMessage.TimeReply(1, 1L << 60).toBytes();
+
+    assertThatThrownBy(() -> DownlinkMessage.parseMessage(bytes))
+        .isExactlyInstanceOf(MalformedMessageException.class);
   }
 
   /** The parser must ignore appended fields and reject every proper prefix. */

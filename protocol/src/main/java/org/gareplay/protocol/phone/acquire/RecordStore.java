@@ -190,6 +190,11 @@ public final class RecordStore {
     clips.revokeEntries(isRevoked);
   }
 
+  /** Returns the bad signatures of the current second. */
+  public int getFailureCount() {
+    return verifier.getFailureCount();
+  }
+
   /** Returns how often the records of a signing key have become void. */
   public int getRevocationCount() {
     return revocationCount;

@@ -108,7 +108,7 @@ final class RecordVerifier {
     return fromEdge || getFailureCount() < MAX_FAILURES_PER_SECOND;
   }
 
-  private int getFailureCount() {
+  int getFailureCount() {
     return timer.getNowUs() / 1_000_000 == failureSecond ? failureCount : 0;
   }
 

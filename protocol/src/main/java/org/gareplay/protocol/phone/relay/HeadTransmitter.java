@@ -32,7 +32,6 @@ final class HeadTransmitter {
   private final TurnScheduler scheduler;
   private long idleBeaconDueUs = Times.NEVER_US;
   private long beaconSentAtUs = Times.NEVER_US;
-  private long recordsDueUs = Times.NEVER_US;
   private double probeCredit;
   private RateStep lastProbe;
 
@@ -78,12 +77,14 @@ final class HeadTransmitter {
         sendAggregate(schedule, active);
       }
     }
-    // Copies of one record go in different turns, because losses come in bursts.
-    if (recordQueue.getSize() > 0 && timer.pollDeadline(recordsDueUs)) {
-      for (int count = recordQueue.getSize(); count > 0 && scheduler.requestAirtime(0); count--) {
-        recordsDueUs = timer.getNowUs() + schedule.getTurnUs() * (long) schedule.slotCount();
-        sendControlFrame(schedule, recordQueue.removeFrame());
-        timer.scheduleTimer(recordsDueUs);
+    // Without video to share a transmission with, records take one of their own.
+    if (areRecordsDue()
+        && (sender.getProfile().getAggregation() == 1
+            || !symbols.hasWork()
+            || recordQueue.hasAnswer())) {
+      while (areRecordsDue() && scheduler.requestAirtime(0)) {
+        int durationUs = getControlTimeUs(sendRecords(schedule, sender.getControlRate()));
+        scheduler.consumeAirtime(durationUs, durationUs);
       }
     }
     long beaconDueUs =
@@ -97,22 +98,36 @@ final class HeadTransmitter {
               + Math.min(
                   IDLE_BEACON_INTERVAL_US, 3L * schedule.getCycleUs() - schedule.getTurnUs());
       timer.scheduleTimer(idleBeaconDueUs);
-      sendControlFrame(
-          schedule, records.createBeacon(!symbols.hasWork()).withSpareAirtime(schedule.spare()));
+      boolean idle = !symbols.hasWork();
+      sender.sendFrame(
+          records.createBeacon(idle).withSpareAirtime(schedule.spare()),
+          true,
+          sender.getControlRate(),
+          schedule.powerDbm());
+      int durationUs = getControlTimeUs(Frame.OVERHEAD_BYTES);
+      scheduler.consumeAirtime(durationUs, idle ? 0 : durationUs);
     }
     while (symbols.hasWork() && scheduler.requestAirtime(intervalUs)) {
       sendAggregate(schedule, active);
     }
   }
 
-  private void sendControlFrame(ClusterSchedule schedule, FrameBody body) {
-    Rate rate = sender.getControlRate();
-    int bodyBytes = body instanceof FrameBody.RecordCopy copy ? copy.record().getBytes().length : 0;
-    int airtimeUs = sender.getProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
-    sender.sendFrame(body, true, rate, schedule.powerDbm());
-    scheduler.consumeAirtime(
-        airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US,
-        !(body instanceof FrameBody.Beacon beacon && beacon.idle()));
+  private boolean areRecordsDue() {
+    return timer.pollDeadline(recordQueue.getDueUs());
+  }
+
+  /** Queues a frame of records, and returns its bytes on the air. */
+  private int sendRecords(ClusterSchedule schedule, Rate rate) {
+    // Copies of one record go in different turns, because losses come in bursts.
+    FrameBody.RecordCopy copy = recordQueue.removeFrame(timer.getNowUs(), schedule.getRoundUs());
+    sender.sendFrame(copy, true, rate, schedule.powerDbm());
+    timer.scheduleTimer(timer.getNowUs() + schedule.getRoundUs());
+    return Frame.OVERHEAD_BYTES
+        + copy.records().stream().mapToInt(FrameBody.RecordCopy::getEncodedLength).sum();
+  }
+
+  private int getControlTimeUs(int psduBytes) {
+    return sender.getProfile().getChannelTimeUs(sender.getControlRate(), psduBytes);
   }
 
   private void sendAggregate(ClusterSchedule schedule, boolean active) {
@@ -124,12 +139,18 @@ final class HeadTransmitter {
       lastProbe = lastProbe == RateStep.SLOWER ? RateStep.FASTER : RateStep.SLOWER;
       probe = lastProbe;
     }
+    RadioProfile radio = sender.getProfile();
+    Rate rate = probe.selectRate(schedule.rate(), radio);
+    // Even a short transmission destroys a whole long one of a hidden head, so records take the
+    // position of a video frame.
+    int frameCount = radio.getAggregation();
+    int recordBytes = frameCount > 1 && areRecordsDue() ? sendRecords(schedule, rate) : 0;
+    int videoFrameCount = frameCount - (recordBytes > 0 ? 1 : 0);
+    int videoBytes =
+        symbols.sendFrames(videoFrameCount, rate, schedule.powerDbm(), active ? probe : null);
     scheduler.consumeAirtime(
-        symbols.sendAggregate(
-            probe.selectRate(schedule.rate(), sender.getProfile()),
-            schedule.powerDbm(),
-            active ? probe : null),
-        false);
+        radio.getChannelTimeUs(rate, recordBytes + videoBytes),
+        recordBytes == 0 ? 0 : radio.getChannelTimeUs(rate, frameCount * recordBytes) / frameCount);
     // About five heads in range say in their next turn that they have finished, which starts
     // feedback.
     boolean announcing = random.nextInt(locality.getNearbyBlockCount()) == 0;

@@ -1,10 +1,14 @@
 package org.gareplay.protocol.phone.relay;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
 
 /** The records that a relay is about to broadcast. */
 final class RecordQueue {
@@ -14,6 +18,7 @@ final class RecordQueue {
     final SignedRecord record;
     final boolean answer;
     int remainingCount;
+    long dueUs = Times.NEVER_US;
 
     Entry(SignedRecord record, boolean answer, int remainingCount) {
       this.record = record;
@@ -56,13 +61,37 @@ final class RecordQueue {
     }
   }
 
-  /** Returns the next record; one with further broadcasts moves to the back. */
-  FrameBody.RecordCopy removeFrame() {
-    Entry entry = entries.removeFirst();
-    entry.remainingCount--;
-    if (entry.remainingCount > 0) {
-      entries.addLast(entry);
+  /** Returns whether a phone has asked for a record. It may not decode the rate of the video. */
+  boolean hasAnswer() {
+    return entries.stream().anyMatch(entry -> entry.answer);
+  }
+
+  /** Returns when the next record may be sent, or {@link Times#FOREVER_US} if there is none. */
+  long getDueUs() {
+    long dueUs = Times.FOREVER_US;
+    for (Entry entry : entries) {
+      dueUs = Math.min(dueUs, entry.dueUs);
     }
-    return new FrameBody.RecordCopy(entry.record);
+    return dueUs;
+  }
+
+  /**
+   * Returns one copy of each due record that fits the frame. A record with further broadcasts is
+   * due again after {@code intervalUs}.
+   */
+  FrameBody.RecordCopy removeFrame(long nowUs, long intervalUs) {
+    List<SignedRecord> records = new ArrayList<>();
+    int freeBytes = Frame.MAX_BODY_BYTES;
+    for (Entry entry : entries) {
+      int length = FrameBody.RecordCopy.getEncodedLength(entry.record);
+      if (entry.dueUs <= nowUs && length <= freeBytes) {
+        freeBytes -= length;
+        records.add(entry.record);
+        entry.remainingCount--;
+        entry.dueUs = nowUs + intervalUs;
+      }
+    }
+    entries.removeIf(entry -> entry.remainingCount == 0);
+    return new FrameBody.RecordCopy(records);
   }
 }

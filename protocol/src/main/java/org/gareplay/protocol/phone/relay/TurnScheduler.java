@@ -119,12 +119,17 @@ final class TurnScheduler {
     return timer.getNowUs() - queuedUntilUs < SEND_JITTER_US ? burstUs : 0;
   }
 
-  /** Accounts for a queued transmission. */
-  void consumeAirtime(long durationUs, boolean control) {
+  /** Accounts for a queued transmission, of which control frames take {@code controlPartUs}. */
+  void consumeAirtime(long durationUs, long controlPartUs) {
     burstUs = Math.min(SEND_JITTER_US, getBurstUs() + durationUs);
     usedUs += durationUs;
-    controlUs += control ? durationUs : 0;
+    controlUs += controlPartUs;
     queuedUntilUs = Math.max(queuedUntilUs, timer.getNowUs()) + durationUs;
+  }
+
+  /** Returns the start of the current or the next turn, on the turn clock. */
+  long getNextTurnTimeUs() {
+    return Turn.findStartUs(turns, clock.getTimeUs(timer.getNowUs()) - shiftUs);
   }
 
   /**

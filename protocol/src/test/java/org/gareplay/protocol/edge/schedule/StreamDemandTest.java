@@ -126,6 +126,7 @@ class StreamDemandTest {
     assertThat(network.sumTowerVideoBytes()).isZero();
     assertThat(network.listBroadcasts(FrameBody.Data.class)).isEmpty();
     assertThat(network.listBroadcasts(FrameBody.RecordCopy.class))
-        .noneMatch(copy -> copy.record().getBody() instanceof Manifest);
+        .flatMap(FrameBody.RecordCopy::records)
+        .noneMatch(record -> record.getBody() instanceof Manifest);
   }
 }
