@@ -44,6 +44,13 @@ final class CameraOptions {
   private boolean listen;
 
   @Option(
+      names = "--multicast",
+      description =
+          "Join the group of INPUT, udp://GROUP:PORT or rtp://GROUP:PORT. Any host on that network"
+              + " can send to it.")
+  private boolean multicast;
+
+  @Option(
       names = "--backup",
       paramLabel = "INPUT",
       description =
@@ -151,8 +158,8 @@ final class CameraOptions {
   @Nullable Camera openCamera() throws IOException {
     StreamFormat stream = getStreamFormat();
     if (input == null) {
-      if (listen || !backups.isEmpty()) {
-        throw new IllegalArgumentException("--listen and --backup need an INPUT");
+      if (listen || multicast || !backups.isEmpty()) {
+        throw new IllegalArgumentException("--multicast, --listen and --backup need an INPUT");
       }
       return builtInView == null ? null : new BuiltInCamera(builtInView, stream);
     }
@@ -166,7 +173,7 @@ final class CameraOptions {
     Duration timeout = Duration.ofSeconds(inputTimeoutSeconds);
     List<CameraInput> inputs = new ArrayList<>();
     AudioChannels channels = AudioChannels.parseChannels(audioChannels);
-    inputs.add(new CameraInput(input, ffmpegFormat, loop, listen, audioTrack, channels, timeout));
+    inputs.add(new CameraInput(input, ffmpegFormat, loop, listen, audioTrack, channels, timeout, multicast));
     for (String backup : backups) {
       boolean file = new File(backup).isFile();
       inputs.add(

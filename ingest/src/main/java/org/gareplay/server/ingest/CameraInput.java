@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * @param listen whether to accept a connection at an RTMP, SRT or TCP URL instead of making one
  * @param audioTrack the number of the audio track from 1, or 0 for silence; automatic if null
  * @param stallTimeout how long a live source may send no picture before it is opened again
+ * @param multicast whether to join the group of a UDP or RTP URL, whose senders are unauthenticated
  */
 public record CameraInput(
     String location,
@@ -31,7 +32,8 @@ public record CameraInput(
     boolean listen,
     @Nullable Integer audioTrack,
     AudioChannels audioChannels,
-    Duration stallTimeout) {
+    Duration stallTimeout,
+    boolean multicast) {
   public static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CameraInput.class);
@@ -65,6 +67,18 @@ public record CameraInput(
 
   private static final int MAX_PASSPHRASE_BYTES = 79;
 
+  /** Joins no multicast group. */
+  public CameraInput(
+      String location,
+      @Nullable String ffmpegFormat,
+      boolean loop,
+      boolean listen,
+      @Nullable Integer audioTrack,
+      AudioChannels audioChannels,
+      Duration stallTimeout) {
+    this(location, ffmpegFormat, loop, listen, audioTrack, audioChannels, stallTimeout, false);
+  }
+
   public CameraInput(String location, @Nullable String ffmpegFormat, boolean loop) {
     this(location, ffmpegFormat, loop, false, null, AudioChannels.AUTOMATIC, DEFAULT_STALL_TIMEOUT);
   }
@@ -90,6 +104,10 @@ public record CameraInput(
     InputUrl url = InputUrl.parseUrl(location);
     if (listen && (url == null || !LISTENER_SCHEMES.contains(url.getScheme()))) {
       throw new InvalidVideoException("--listen needs an rtmp://, srt:// or tcp:// URL");
+    }
+    if (multicast && (url == null || !isMulticastGroup(url))) {
+      throw new InvalidVideoException(
+          "--multicast needs a udp:// or rtp:// URL with a multicast address");
     }
     List<String> options = ffmpegFormat == null ? List.of() : List.of("-f", ffmpegFormat);
     File file = new File(location);
@@ -145,6 +163,10 @@ public record CameraInput(
         .withDecoderOptions(loop && seekable ? List.of(Input.LOOP_OPTION, "-1") : List.of());
   }
 
+  private static boolean isMulticastGroup(InputUrl url) {
+    return DATAGRAM_SCHEMES.contains(url.getScheme()) && url.isMulticast();
+  }
+
   private static boolean isNamedPipe(File file) throws IOException {
     // These are S_IFMT and S_IFIFO.
     return !Platform.isWindows()
@@ -171,7 +193,7 @@ public record CameraInput(
             || url.getParameter("listen") != null
             || "listener".equals(url.getParameter("mode"))
             || DATAGRAM_SCHEMES.contains(scheme);
-    if (passive || UNSUPPORTED_SCHEMES.contains(scheme)) {
+    if ((passive && !multicast) || UNSUPPORTED_SCHEMES.contains(scheme)) {
       checkAuthentication(url);
     }
     if (findRtmpListenerUrl() != null) {
@@ -193,7 +215,7 @@ public record CameraInput(
       options.addAll(List.of("-reconnect", "1", "-reconnect_delay_max", "1"));
       options.addAll(
           List.of("-rw_timeout", Long.toString(getHttpTimeout(stallTimeout).toMillis() * 1000)));
-    } else if (DATAGRAM_SCHEMES.contains(scheme)) {
+    } else if (DATAGRAM_SCHEMES.contains(scheme) && !multicast) {
       options.addAll(List.of("-localaddr", url.getHost().replaceAll("[\\[\\]]", "")));
     }
     if (listen) {
@@ -244,7 +266,10 @@ public record CameraInput(
       remedy = "add ?passphrase=PASSPHRASE, and leave enforced_encryption on";
     } else {
       authenticated = false;
-      remedy = "listen for RTMP with a stream key, or for SRT with a passphrase";
+      remedy =
+          isMulticastGroup(url)
+              ? "give --multicast if only trusted hosts are on that network"
+              : "listen for RTMP with a stream key, or for SRT with a passphrase";
     }
     boolean local =
         url.isLoopback()

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -112,11 +113,19 @@ final class InputUrl {
   }
 
   boolean isLoopback() {
+    return matchesAddresses(InetAddress::isLoopbackAddress);
+  }
+
+  boolean isMulticast() {
+    return matchesAddresses(InetAddress::isMulticastAddress);
+  }
+
+  private boolean matchesAddresses(Predicate<InetAddress> condition) {
     try {
       // InetAddress resolves "" to loopback, but ffmpeg binds all interfaces.
       return !getHost().isEmpty()
           && Arrays.stream(InetAddress.getAllByName(getHost()))
-              .allMatch(InetAddress::isLoopbackAddress);
+              .allMatch(condition);
     } catch (UnknownHostException e) {
       return false;
     }

@@ -50,6 +50,7 @@ final class RtpConnection implements ByteConnection {
     InputUrl url = input.url().startsWith("rtp://") ? InputUrl.parseUrl(input.url()) : null;
     return url != null
         && input.findFormat() == null
+        && !url.isMulticast()
         && url.getPort(0) > 0
         && url.getPort(0) < 0xffff
         && List.of("localport", "localrtpport", "localrtcpport", "sources", "block").stream()

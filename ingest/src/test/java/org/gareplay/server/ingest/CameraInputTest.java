@@ -13,6 +13,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CameraInputTest {
   @ParameterizedTest
   @CsvSource({
+    "udp://239.1.1.1:5000, false, give --multicast",
+    "udp://239.1.1.1:5000?sources=192.0.2.1, true,",
+    "rtp://[ff3e::8000:1]:5000, true,",
+    "udp://0.0.0.0:5000, true, with a multicast address",
+    "srt://239.1.1.1:5000?mode=listener, true, with a multicast address"
+  })
+  void admitsOnlyAMulticastGroupWithTheOption(String url, boolean multicast, String expectedError)
+      throws IOException {
+    CameraInput input =
+        new CameraInput(
+            url, null, false, false, null, AudioChannels.AUTOMATIC, CameraInput.DEFAULT_STALL_TIMEOUT, multicast);
+
+    if (expectedError == null) {
+      assertThat(input.resolveInput().toArguments()).containsSequence("-i", url).doesNotContain("-localaddr");
+    } else {
+      assertThatThrownBy(input::resolveInput).hasMessageContaining(expectedError);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "rtmp://0.0.0.0:1935/live, true, STREAM_KEY",
     "rtmp://0.0.0.0:1935/live/, true, STREAM_KEY",
     "srt://0.0.0.0:9000, true, add ?passphrase",
