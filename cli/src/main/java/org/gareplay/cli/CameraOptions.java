@@ -99,7 +99,7 @@ final class CameraOptions {
       split = ",",
       description =
           "Bitrates of the lower renditions, descending; 0 for none (default: those of"
-              + " 3.2,2.4,1.6,0.8,0.4 that are at most 85 %% of --mbps).")
+              + " 3.2,2.4,1.6,1.2,0.8,0.6,0.4 that are at most 85 %% of --mbps).")
   private @Nullable List<Double> lowerMbps;
 
   @Option(
@@ -173,7 +173,9 @@ final class CameraOptions {
     Duration timeout = Duration.ofSeconds(inputTimeoutSeconds);
     List<CameraInput> inputs = new ArrayList<>();
     AudioChannels channels = AudioChannels.parseChannels(audioChannels);
-    inputs.add(new CameraInput(input, ffmpegFormat, loop, listen, audioTrack, channels, timeout, multicast));
+    inputs.add(
+        new CameraInput(
+            input, ffmpegFormat, loop, listen, audioTrack, channels, timeout, multicast));
     for (String backup : backups) {
       boolean file = new File(backup).isFile();
       inputs.add(

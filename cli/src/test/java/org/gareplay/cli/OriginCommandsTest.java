@@ -59,7 +59,8 @@ class OriginCommandsTest {
       StreamFormat format =
           server.getReplica().queryMatch(match -> match.getStream("short").format());
       assertThat(format)
-          .isEqualTo(new StreamFormat(200, 1000, List.of(4000, 3200, 2400, 1600, 800, 400)));
+          .isEqualTo(
+              new StreamFormat(200, 1000, List.of(4000, 3200, 2400, 1600, 1200, 800, 600, 400)));
 
       assertThat(
               deployment

@@ -7,6 +7,7 @@ final class NalUnits {
   static final int LENGTH_BYTES = 4;
   static final int SLICE = 1;
   static final int IDR_SLICE = 5;
+  static final int SEI = 6;
   static final int PICTURE_PARAMETERS = 8;
   static final int FILLER = 12;
 

@@ -5,15 +5,17 @@ import static org.gareplay.media.Silence.AAC_FRAME_TICKS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packages encoded frames as fMP4 segments, in chunks of one fragment per rendition.
  *
  * <p>A segment that starts a group of pictures begins with the init segment. The dependent layer is
- * every video frame but that key frame. All renditions carry the same audio frames. Frame counts
- * give the boundaries, so a chunk is complete without a read past it.
+ * every video frame but that key frame. All renditions carry the same sound, perhaps at other
+ * bitrates. Frame counts give the boundaries, so a chunk is complete without a read past it.
  */
 public final class Packager {
   /** Sample rate of the audio, which is stereo AAC-LC. */
@@ -24,7 +26,7 @@ public final class Packager {
 
   private final List<VideoSource> renditions;
   private final List<InitSegment> inits = new ArrayList<>();
-  private final FrameSource audio;
+  private final List<FrameSource> audioByRendition;
   private final int frameTicks;
   private final int framesPerChunk;
   private final int framesPerSegment;
@@ -36,16 +38,28 @@ public final class Packager {
   /** The last returned chunk, unless it closed its segment. */
   private @Nullable CaptureChunk openChunk;
 
-  /** Each rendition must have an IDR frame at every multiple of the format's {@code gopMs}. */
+  /** All renditions get the frames of {@code audio}. */
   public Packager(
       StreamFormat format, int framesPerSecond, List<VideoSource> renditions, FrameSource audio) {
+    this(format, framesPerSecond, renditions, Collections.nCopies(renditions.size(), audio));
+  }
+
+  /**
+   * Each rendition must have an IDR frame at every multiple of the format's {@code gopMs}.
+   * Renditions may share a source of audio, and all those sources must be equally long.
+   */
+  public Packager(
+      StreamFormat format,
+      int framesPerSecond,
+      List<VideoSource> renditions,
+      List<FrameSource> audioByRendition) {
     if (!hasWholeFrames(format, framesPerSecond)
         || renditions.size() != format.getRenditionCount()) {
       throw new IllegalArgumentException(
           renditions.size() + " renditions at " + framesPerSecond + " fps do not fit " + format);
     }
     this.renditions = renditions;
-    this.audio = audio;
+    this.audioByRendition = audioByRendition;
     for (VideoSource rendition : renditions) {
       inits.add(InitSegment.parse(InitSegmentWriter.writeInitSegment(rendition.decoderConfig())));
     }
@@ -77,9 +91,15 @@ public final class Packager {
     }
     boolean keySegment = frameCount % framesPerGop < framesPerSegment;
     frameCount += chunkFrameCount;
-    List<Sample> audioSamples = readAudio();
+    Map<FrameSource, List<Sample>> audioBySource = new IdentityHashMap<>();
+    long firstAudioIndex = audioFrameCount;
     List<LayerChunk> chunks = new ArrayList<>();
     for (int index = 0; index < inits.size(); index++) {
+      List<Sample> audioSamples = audioBySource.get(audioByRendition.get(index));
+      if (audioSamples == null) {
+        audioSamples = readAudio(audioByRendition.get(index), firstAudioIndex);
+        audioBySource.put(audioByRendition.get(index), audioSamples);
+      }
       chunks.add(writeChunk(inits.get(index), new Samples(video.get(index), audioSamples)));
     }
     CaptureChunk chunk = new CaptureChunk(chunks, keySegment);
@@ -131,7 +151,8 @@ public final class Packager {
   }
 
   /** Returns the audio frames that start before the end of the video so far. */
-  private List<Sample> readAudio() throws IOException {
+  private List<Sample> readAudio(FrameSource audio, long firstIndex) throws IOException {
+    audioFrameCount = firstIndex;
     long endTime = inits.get(0).convertToAudioTicks(frameCount * frameTicks);
     List<Sample> frames = new ArrayList<>();
     while (audioFrameCount * AAC_FRAME_TICKS < endTime) {

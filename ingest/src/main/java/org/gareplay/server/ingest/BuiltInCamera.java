@@ -92,7 +92,7 @@ public final class BuiltInCamera implements Camera {
     List<VideoSource> renditions = new ArrayList<>();
     for (int index = 0; index < format.getRenditionCount(); index++) {
       int kbps = format.renditionKbps().get(index);
-      double scale = VideoFormat.getScale(format, index);
+      double scale = VideoFormat.getScale(format, index, /* compact= */ true);
       String size = scale > 0.75 ? "high" : scale > 0.5 ? "medium" : "low";
       VideoSource source =
           readLoop(view, size).openVideo(VideoFormat.getVideoKbps(kbps, soundtrack.getAudioKbps()));

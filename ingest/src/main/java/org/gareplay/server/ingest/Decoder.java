@@ -54,6 +54,7 @@ final class Decoder implements AutoCloseable {
   private final Source parts;
   private final VideoFormat format;
   private final OverlapFilter overlap = new OverlapFilter();
+  private final CaptionQueue captions = new CaptionQueue();
   private final DamageDetector damage = new DamageDetector();
 
   /** Null before the first part, and between two parts. */
@@ -218,6 +219,10 @@ final class Decoder implements AutoCloseable {
         : source.durationUs();
   }
 
+  CaptionQueue getCaptions() {
+    return captions;
+  }
+
   SourceDescription getSource() {
     return source;
   }
@@ -358,7 +363,7 @@ final class Decoder implements AutoCloseable {
     if (closed) {
       return false;
     }
-    DecoderProcess started = new DecoderProcess(partInput, format, next.openContent());
+    DecoderProcess started = new DecoderProcess(partInput, format, next.openContent(), captions);
     process = started;
     part = next;
     limitProcess();

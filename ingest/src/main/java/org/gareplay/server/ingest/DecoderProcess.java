@@ -34,7 +34,8 @@ final class DecoderProcess implements AutoCloseable {
 
   private final Input input;
   private final @Nullable InputStream content;
-  private final AudioSocket socket = new AudioSocket();
+  private final OutputSocket socket = new OutputSocket();
+  private final @Nullable OutputSocket captionSocket;
   private final FfmpegProcess process;
   private final Channel<DecoderLog.Event> events = new Channel<>(AUDIO_QUEUE_LENGTH);
   private final DecoderLog log = new DecoderLog(events::addItem);
@@ -44,17 +45,25 @@ final class DecoderProcess implements AutoCloseable {
   private volatile @Nullable IOException contentFailure;
 
   /** Copies {@code content} to the standard input, and closes it with the process. */
-  DecoderProcess(Input input, VideoFormat format, @Nullable InputStream content)
+  DecoderProcess(
+      Input input, VideoFormat format, @Nullable InputStream content, CaptionQueue captions)
       throws IOException {
     this.input = input;
     this.content = content;
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
+    // A fan's video has no captions.
+    captionSocket = input.trusted() ? new OutputSocket() : null;
+    if (captionSocket != null) {
+      arguments.addAll(CaptionQueue.listOutputArguments(getVideoStream(input)));
+      arguments.add(captionSocket.getUrl());
+      captions.startReader(captionSocket::readBytes);
+    }
     try {
       process =
           new FfmpegProcess(
               "ffmpeg", arguments, !input.trusted(), log::parseLine, events::endItems);
     } catch (IOException e) {
-      socket.close();
+      closeSockets();
       throw e;
     }
     if (input.stallTimeout() != null && content == null) {
@@ -111,7 +120,7 @@ final class DecoderProcess implements AutoCloseable {
     events.close();
     pictures.close();
     audio.close();
-    socket.close();
+    closeSockets();
     try {
       if (content != null) {
         content.close();
@@ -119,6 +128,17 @@ final class DecoderProcess implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.debug("cannot close the content of {}: {}", input.name(), e.toString());
     }
+  }
+
+  private void closeSockets() {
+    socket.close();
+    if (captionSocket != null) {
+      captionSocket.close();
+    }
+  }
+
+  private static String getVideoStream(Input input) {
+    return Objects.requireNonNullElse(input.videoStream(), Input.FIRST_VIDEO);
   }
 
   private void startWatchdog() throws IOException {
@@ -186,8 +206,7 @@ final class DecoderProcess implements AutoCloseable {
         formatArguments(
             "-map %s -vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
                 + " -f rawvideo -flush_packets 1 pipe:1",
-            Objects.requireNonNullElse(input.videoStream(), Input.FIRST_VIDEO),
-            buildVideoFilters(input, format, log)));
+            getVideoStream(input), buildVideoFilters(input, format, log)));
     arguments.addAll(List.of("-map", input.audioStream() == null ? "1:a" : input.audioStream()));
     arguments.addAll(
         formatArguments(

@@ -23,12 +23,8 @@ final class Encoder implements FrameSource, AutoCloseable {
   private static final int FLV_HEADER_BYTES = 13;
   private static final int FLV_AUDIO_TAG = 8;
   private static final int FLV_VIDEO_TAG = 9;
+  private static final int FLV_CODED_FRAME = 1;
   private static final int FLV_END_OF_SEQUENCE = 2;
-
-  /** One thread encodes this many pixels per second in about a quarter of the time. */
-  private static final int PIXELS_PER_THREAD_SECOND = 8_000_000;
-
-  private static final int MAX_THREAD_COUNT = 8;
 
   /** 8 s of AAC frames. */
   private static final int FRAGMENTED_AUDIO_QUEUE_LENGTH = 375;
@@ -36,11 +32,13 @@ final class Encoder implements FrameSource, AutoCloseable {
   private final FfmpegProcess process;
   private final DataInputStream output;
   private final Channel<byte[]> frames;
+  private final LoadMeter meter;
   private boolean headerRead;
-  private boolean worked;
   private @Nullable String failure;
 
-  private Encoder(List<String> trackArguments, int queueLength) throws IOException {
+  private Encoder(List<String> trackArguments, int queueLength, LoadMeter meter)
+      throws IOException {
+    this.meter = meter;
     List<String> arguments = new ArrayList<>(formatArguments("-nostdin -nostats -probesize 32"));
     arguments.addAll(trackArguments);
     arguments.addAll(
@@ -51,54 +49,30 @@ final class Encoder implements FrameSource, AutoCloseable {
     frames.startProducer("encoder-output", this::readTag);
   }
 
-  /** Takes 4:2:0 pictures of the format's size. A live encoder has no lookahead. */
-  static Encoder startVideo(
-      VideoFormat format, int rendition, int framesPerSecond, boolean live, boolean fragmented)
+  static Encoder startVideo(EncodingPlan plan, int rendition, int level, boolean fragmented)
       throws IOException {
-    int width = format.getWidth(rendition);
-    int height = format.getHeight(rendition);
-    int threadCount = 1 + width * height / (PIXELS_PER_THREAD_SECOND / framesPerSecond);
-    int kbps =
-        VideoFormat.getVideoKbps(
-            format.stream().renditionKbps().get(rendition), VideoFormat.AUDIO_KBPS);
-    List<String> arguments =
-        new ArrayList<>(
-            formatArguments(
-                "-f rawvideo -pix_fmt yuv420p -s %dx%d -framerate %d -i pipe:0 -filter_threads 1"
-                    + " -vf setparams=range=tv:colorspace=bt709:color_primaries=bt709"
-                    + ":color_trc=bt709,scale=%d:%d,setsar=1",
-                format.width(), format.height(), framesPerSecond, width, height));
-    // A rate buffer of 250 ms bounds the key frame, and thereby the key layer.
-    arguments.addAll(
-        formatArguments(
-            "-c:v libx264 -preset %s -threads %d -g %d -sc_threshold 0 -bf 0"
-                + " -color_range tv -colorspace bt709 -color_primaries bt709 -color_trc bt709"
-                + " -b:v %dk -maxrate %<dk -bufsize %dk -x264-params repeat-headers=1",
-            format.draft() ? "ultrafast" : "veryfast",
-            Math.min(threadCount, MAX_THREAD_COUNT),
-            format.stream().gopMs() * framesPerSecond / 1000,
-            kbps,
-            kbps / 4));
-    arguments.addAll(live ? List.of("-tune", "zerolatency") : List.of());
     // The queue outlasts any wait for audio. Once it is full, a slow consumer stops the decoder.
     long queueSeconds =
         (fragmented ? Synchroniser.MAX_AUDIO_LAG_US : Synchroniser.MAX_INTERLEAVED_AUDIO_LAG_US)
                 / 1_000_000
             + 2;
-    return new Encoder(arguments, (int) queueSeconds * framesPerSecond);
+    return new Encoder(
+        plan.listVideoArguments(rendition, level),
+        (int) queueSeconds * plan.framesPerSecond(),
+        new LoadMeter(/* lookahead= */ !plan.live()));
   }
 
   /**
    * Takes the {@link Decoder}'s PCM. The raw demuxer would wait for up to 100 ms of it. A {@code
    * fragmented} source has long video queues, so this queue stops its decoder instead.
    */
-  static Encoder startAudio(boolean fragmented) throws IOException {
+  static Encoder startAudio(int kbps, boolean fragmented) throws IOException {
     Encoder encoder =
         new Encoder(
             formatArguments(
-                "-f wav -ignore_length 1 -max_size 1024 -i pipe:0 -c:a aac -b:a %dk",
-                VideoFormat.AUDIO_KBPS),
-            fragmented ? FRAGMENTED_AUDIO_QUEUE_LENGTH : Integer.MAX_VALUE);
+                "-f wav -ignore_length 1 -max_size 1024 -i pipe:0 -c:a aac -b:a %dk", kbps),
+            fragmented ? FRAGMENTED_AUDIO_QUEUE_LENGTH : Integer.MAX_VALUE,
+            new LoadMeter(/* lookahead= */ true));
     ByteBuffer header = ByteBuffer.allocate(44).order(ByteOrder.LITTLE_ENDIAN);
     header.put("RIFF\0\0\0\0WAVEfmt ".getBytes(StandardCharsets.US_ASCII)).putInt(16);
     header.putShort((short) 1).putShort((short) 2).putInt(Packager.SAMPLE_RATE);
@@ -112,18 +86,40 @@ final class Encoder implements FrameSource, AutoCloseable {
     return process.getStandardInput();
   }
 
+  LoadMeter getMeter() {
+    return meter;
+  }
+
+  void writePicture(byte[] picture) throws IOException {
+    meter.recordInput(System.nanoTime());
+    getInput().write(picture);
+    getInput().flush();
+  }
+
+  /** Makes the process return its remaining frames. */
+  void endInput() {
+    try {
+      getInput().close();
+    } catch (IOException brokenPipe) {
+      // The process has exited, which the reader reports.
+    }
+  }
+
   @Override
   public byte @Nullable [] readFrame() throws IOException {
     byte[] frame = frames.takeItem();
-    worked |= frame != null;
     if (frame == null) {
       failure = process.awaitFailure();
     }
     return frame;
   }
 
-  /** Throws if {@link #readFrame} has returned null because the process failed. */
-  void checkFailure() throws IOException {
+  /**
+   * Throws if {@link #readFrame} has returned null because the process failed.
+   *
+   * @param worked whether an encoder of this track has had any output
+   */
+  void checkFailure(boolean worked) throws IOException {
     if (failure != null) {
       throw worked
           ? new EncoderFailedException(failure)
@@ -139,6 +135,7 @@ final class Encoder implements FrameSource, AutoCloseable {
 
   /** Returns the payload of the next audio or video tag; throws at the end of the output. */
   private byte[] readTag() throws IOException {
+    long startNs = System.nanoTime();
     if (!headerRead) {
       output.readFully(new byte[FLV_HEADER_BYTES]);
       headerRead = true;
@@ -150,6 +147,9 @@ final class Encoder implements FrameSource, AutoCloseable {
       output.readFully(data);
       output.readInt(); // Size of this tag.
       int type = typeAndSize >>> 24;
+      if (type == FLV_VIDEO_TAG && data[1] == FLV_CODED_FRAME) {
+        meter.recordOutput(startNs, System.nanoTime());
+      }
       if ((type == FLV_AUDIO_TAG || type == FLV_VIDEO_TAG) && data[1] != FLV_END_OF_SEQUENCE) {
         return Arrays.copyOfRange(data, type == FLV_AUDIO_TAG ? 2 : 5, data.length);
       }

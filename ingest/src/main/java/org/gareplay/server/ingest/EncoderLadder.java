@@ -3,64 +3,104 @@ package org.gareplay.server.ingest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.FrameSource;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Packager;
 import org.gareplay.media.VideoSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Encodes raw pictures once per rendition and raw audio once. One thread writes, one reads. */
+/**
+ * Encodes raw pictures once per rendition, and raw audio once per bitrate. One thread writes, one
+ * reads.
+ */
 final class EncoderLadder implements AutoCloseable {
-  private static final int PICTURE_QUEUE_LENGTH = 8;
+  /** Decides once per second of pictures. */
+  interface LevelChooser {
+    /**
+     * Takes the {@code load} of that second at {@code level}, and returns the level to use next.
+     */
+    int chooseLevel(int level, double load);
+  }
 
-  private final VideoFormat format;
-  private final int framesPerSecond;
+  private static final Logger LOGGER = LoggerFactory.getLogger(EncoderLadder.class);
+  private static final byte[] NO_CAPTIONS = {};
 
-  /** The audio encoder, then one encoder per rendition. */
-  private final List<Encoder> encoders = new ArrayList<>();
+  private final EncodingPlan plan;
+  private final @Nullable LevelChooser chooser;
+  private final CaptionQueue captions;
+  private final List<RenditionEncoder> videoEncoders = new ArrayList<>();
+  private final Map<Integer, Encoder> audioEncodersByKbps = new HashMap<>();
+  private final List<FrameSource> audioByRendition = new ArrayList<>();
+  private long pictureCount;
+  private int level;
+  private int nextLevel;
 
-  private final List<Channel<byte[]>> pictureQueues = new ArrayList<>();
+  /** Whether the current second includes the start of a process. */
+  private boolean starting = true;
+
   private @Nullable Packager packager;
 
-  EncoderLadder(VideoFormat format, int framesPerSecond, boolean live, boolean fragmented)
+  /** Without a {@code chooser}, the plan's fixed level applies. */
+  EncoderLadder(
+      EncodingPlan plan, @Nullable LevelChooser chooser, CaptionQueue captions, boolean fragmented)
       throws IOException {
-    this.format = format;
-    this.framesPerSecond = framesPerSecond;
+    this.plan = plan;
+    this.chooser = chooser;
+    this.captions = captions;
+    level = plan.getFixedLevel();
+    nextLevel = level;
     try {
-      encoders.add(Encoder.startAudio(fragmented));
-      for (int index = 0; index < format.stream().getRenditionCount(); index++) {
-        Encoder encoder = Encoder.startVideo(format, index, framesPerSecond, live, fragmented);
-        encoders.add(encoder);
-        Channel<byte[]> queue = new Channel<>(PICTURE_QUEUE_LENGTH);
-        pictureQueues.add(queue);
-        Thread writer = new Thread(() -> writePictures(queue, encoder), "encoder-input");
-        writer.setDaemon(true);
-        writer.start();
+      for (int index = 0; index < plan.format().stream().getRenditionCount(); index++) {
+        int audioKbps = plan.format().getAudioKbps(index);
+        Encoder audio = audioEncodersByKbps.get(audioKbps);
+        if (audio == null) {
+          audio = Encoder.startAudio(audioKbps, fragmented);
+          audioEncodersByKbps.put(audioKbps, audio);
+        }
+        audioByRendition.add(audio);
+        videoEncoders.add(new RenditionEncoder(plan, index, level, fragmented));
       }
     } catch (IOException e) {
       close();
       throw e;
     }
+    if (chooser != null) {
+      LOGGER.atInfo().addKeyValue("renditions", plan.describeLevel(level)).log("encoding");
+    }
   }
 
   OutputStream getAudioInput() {
-    return encoders.get(0).getInput();
+    return new AudioInput();
   }
 
   /** Blocks while an encoder is far behind. {@code picture} is retained and must not change. */
-  void writePicture(byte[] picture) {
-    pictureQueues.forEach(queue -> queue.addItem(picture));
+  void writePicture(byte[] picture) throws IOException {
+    boolean keyFrame = pictureCount % plan.getFramesPerGop() == 0;
+    if (keyFrame && nextLevel != level) {
+      level = nextLevel;
+      starting = true;
+      videoEncoders.forEach(RenditionEncoder::switchLevel);
+    }
+    // Substitutes for lost segments repeat a key frame, and would repeat its characters.
+    byte[] triplets = keyFrame ? NO_CAPTIONS : captions.takeTriplets();
+    videoEncoders.forEach(encoder -> encoder.writePicture(picture, triplets));
+    // The next processes then have half a second to start.
+    if (chooser != null && pictureCount % plan.framesPerSecond() == plan.framesPerSecond() / 2) {
+      adaptLevel(chooser);
+    }
+    pictureCount++;
   }
 
   /** Makes the encoders return their remaining frames. */
   void endInput() {
-    pictureQueues.forEach(Channel::endItems);
-    try {
-      getAudioInput().close();
-    } catch (IOException brokenPipe) {
-      // The encoder has exited, which readChunk reports.
-    }
+    videoEncoders.forEach(RenditionEncoder::endInput);
+    audioEncodersByKbps.values().forEach(Encoder::endInput);
   }
 
   /** Returns null after the last chunk, which closes its segment. */
@@ -75,7 +115,10 @@ final class EncoderLadder implements AutoCloseable {
       throw new FfmpegMissingException("ffmpeg's output is unsupported (" + e.getMessage() + ")");
     }
     if (chunk == null) {
-      for (Encoder encoder : encoders) {
+      for (Encoder encoder : audioEncodersByKbps.values()) {
+        encoder.checkFailure(/* worked= */ packager != null);
+      }
+      for (RenditionEncoder encoder : videoEncoders) {
         encoder.checkFailure();
       }
     }
@@ -84,41 +127,67 @@ final class EncoderLadder implements AutoCloseable {
 
   @Override
   public void close() {
-    pictureQueues.forEach(Channel::close);
-    encoders.forEach(Encoder::close);
+    videoEncoders.forEach(RenditionEncoder::close);
+    audioEncodersByKbps.values().forEach(Encoder::close);
   }
 
-  /** A picture takes many refills of a pipe, so one writer for all would add up their waits. */
-  private static void writePictures(Channel<byte[]> queue, Encoder encoder) {
-    try (OutputStream input = encoder.getInput()) {
-      for (byte[] picture = queue.takeItem(); picture != null; picture = queue.takeItem()) {
-        input.write(picture);
-        input.flush();
-      }
-    } catch (IOException brokenPipe) {
-      // The encoder has exited, which readChunk reports.
-      queue.close();
+  private void adaptLevel(LevelChooser levels) throws IOException {
+    double load = videoEncoders.stream().mapToDouble(RenditionEncoder::takeLoad).max().orElse(0);
+    int chosen = starting || nextLevel < level ? level : levels.chooseLevel(level, load);
+    starting = false;
+    if (chosen == level) {
+      return;
     }
+    nextLevel = chosen;
+    for (RenditionEncoder encoder : videoEncoders) {
+      encoder.prepareLevel(chosen);
+    }
+    boolean overloaded = chosen < EncodingPlan.BASE_LEVEL;
+    (overloaded ? LOGGER.atWarn() : LOGGER.atInfo())
+        .addKeyValue("renditions", plan.describeLevel(chosen))
+        .addKeyValue("load_percent", Math.round(100 * load))
+        .log(overloaded ? "this host is too slow; reducing the quality" : "changing the presets");
   }
 
   private @Nullable Packager createPackager() throws IOException {
     List<VideoSource> renditions = new ArrayList<>();
-    for (Encoder encoder : getVideoEncoders()) {
+    for (RenditionEncoder encoder : videoEncoders) {
       byte[] decoderConfig = encoder.readFrame();
       if (decoderConfig == null) {
         return null;
       }
       renditions.add(new VideoSource(decoderConfig, encoder));
     }
-    Encoder audio = encoders.get(0);
-    byte[] fixedConfig = audio.readFrame();
-    byte[] primingFrame = fixedConfig == null ? null : audio.readFrame();
-    return primingFrame == null
-        ? null
-        : new Packager(format.stream(), framesPerSecond, renditions, audio);
+    for (Encoder audio : audioEncodersByKbps.values()) {
+      byte[] fixedConfig = audio.readFrame();
+      byte[] primingFrame = fixedConfig == null ? null : audio.readFrame();
+      if (primingFrame == null) {
+        return null;
+      }
+    }
+    return new Packager(
+        plan.format().stream(), plan.framesPerSecond(), renditions, audioByRendition);
   }
 
-  private List<Encoder> getVideoEncoders() {
-    return encoders.subList(1, encoders.size());
+  /** Copies PCM to each audio encoder. */
+  private final class AudioInput extends OutputStream {
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] samples, int offset, int length) throws IOException {
+      for (Encoder encoder : audioEncodersByKbps.values()) {
+        encoder.getInput().write(samples, offset, length);
+      }
+    }
+
+    @Override
+    public void flush() throws IOException {
+      for (Encoder encoder : audioEncodersByKbps.values()) {
+        encoder.getInput().flush();
+      }
+    }
   }
 }

@@ -294,7 +294,7 @@ public final class FfmpegCamera implements Camera {
         listener == null
             ? Sources.openSource(connection)
             : new ByteStreamSource(connection, listener.openConnection());
-    return new Pipeline(connection, latestSource, format, repeatFilter, null);
+    return new Pipeline(connection, latestSource, format, repeatFilter, null, /* adaptive= */ true);
   }
 
   private boolean isFinite() {

@@ -124,8 +124,7 @@ final class InputUrl {
     try {
       // InetAddress resolves "" to loopback, but ffmpeg binds all interfaces.
       return !getHost().isEmpty()
-          && Arrays.stream(InetAddress.getAllByName(getHost()))
-              .allMatch(condition);
+          && Arrays.stream(InetAddress.getAllByName(getHost())).allMatch(condition);
     } catch (UnknownHostException e) {
       return false;
     }

@@ -45,6 +45,7 @@ final class Pipeline implements AutoCloseable {
   private final @Nullable StartFilter startFilter;
   private RewindFilter rewindFilter;
   private final Source parts;
+  private final boolean adaptive;
   private final CompletenessCheck completeness;
   private @Nullable FragmentTracker fragments;
   private final ArrivalClock arrivalClock = new ArrivalClock();
@@ -85,18 +86,20 @@ final class Pipeline implements AutoCloseable {
    */
   Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter, @Nullable StartPoint start)
       throws IOException {
-    this(input, Sources.openSource(input), format, repeatFilter, start);
+    this(input, Sources.openSource(input), format, repeatFilter, start, /* adaptive= */ false);
   }
 
-  /** Closes {@code parts} with itself. */
+  /** Closes {@code parts} with itself. An {@code adaptive} one takes the CPU time that is free. */
   Pipeline(
       Input input,
       Source parts,
       VideoFormat format,
       RepeatFilter repeatFilter,
-      @Nullable StartPoint start)
+      @Nullable StartPoint start,
+      boolean adaptive)
       throws IOException {
     this.parts = parts;
+    this.adaptive = adaptive;
     completeness = new CompletenessCheck(input);
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
@@ -407,8 +410,15 @@ final class Pipeline implements AutoCloseable {
         inferFirstTimestamp();
       }
       int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
+      EncodingPlan plan =
+          EncodingPlan.createPlan(
+              input, format, framesPerSecond, Runtime.getRuntime().availableProcessors());
       EncoderLadder encoders =
-          new EncoderLadder(format, framesPerSecond, input.live(), mayHaveFragmentedAudio());
+          new EncoderLadder(
+              plan,
+              adaptive ? new LevelGovernor(plan::estimateCoreCount) : null,
+              decoder.getCaptions(),
+              mayHaveFragmentedAudio());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
       if (startFilter != null) {

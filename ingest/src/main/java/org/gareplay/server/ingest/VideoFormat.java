@@ -19,12 +19,17 @@ public record VideoFormat(
   public static final int MIN_KBPS = 200;
   public static final int MAX_KBPS = 40_000;
   public static final int AUDIO_KBPS = 96;
+
+  /** Below 1 Mbit/s, sound of the full bitrate would take over a tenth of a lower rendition. */
+  private static final int LOW_AUDIO_KBPS = 64;
+
+  private static final int MIN_FULL_AUDIO_RENDITION_KBPS = 1000;
   static final int BASE_FRAMES_PER_SECOND = 30;
 
   /** Headers of five fragments a second, and an init segment every second. */
   private static final int CONTAINER_KBPS = 24;
 
-  private static final List<Integer> LOWER_KBPS = List.of(3200, 2400, 1600, 800, 400);
+  private static final List<Integer> LOWER_KBPS = List.of(3200, 2400, 1600, 1200, 800, 600, 400);
   private static final int MIN_SIDE_PIXELS = 16;
 
   public static final VideoFormat DEFAULT =
@@ -87,12 +92,19 @@ public record VideoFormat(
         draft);
   }
 
-  int getWidth(int rendition) {
-    return scaleSide(width, getScale(stream, rendition));
+  /** See {@link #getScale}. */
+  int getWidth(int rendition, boolean compact) {
+    return scaleSide(width, getScale(stream, rendition, compact));
   }
 
-  int getHeight(int rendition) {
-    return scaleSide(height, getScale(stream, rendition));
+  int getHeight(int rendition, boolean compact) {
+    return scaleSide(height, getScale(stream, rendition, compact));
+  }
+
+  int getAudioKbps(int rendition) {
+    return rendition > 0 && stream.renditionKbps().get(rendition) < MIN_FULL_AUDIO_RENDITION_KBPS
+        ? LOW_AUDIO_KBPS
+        : AUDIO_KBPS;
   }
 
   /** Returns the bitrate that audio and container leave to a rendition's video. */
@@ -114,10 +126,20 @@ public record VideoFormat(
     return OptionalInt.empty();
   }
 
-  /** Keeps the bits per pixel of a rendition near those of the top rendition. */
-  static double getScale(StreamFormat stream, int rendition) {
-    double share = (double) stream.renditionKbps().get(rendition) / stream.renditionKbps().get(0);
-    return share >= 0.7 ? 1 : share >= 0.35 ? 0.75 : share >= 0.15 ? 0.5 : 0.375;
+  static double getBitrateShare(StreamFormat stream, int rendition) {
+    return (double) stream.renditionKbps().get(rendition) / stream.renditionKbps().get(0);
+  }
+
+  /**
+   * Returns the size at which a rendition has the best picture (journal/picture-per-bit.md), or a
+   * {@code compact} one, at which the default ladder has a quarter fewer pixels.
+   */
+  static double getScale(StreamFormat stream, int rendition, boolean compact) {
+    double share = getBitrateShare(stream, rendition);
+    if (compact) {
+      return share >= 0.7 ? 1 : share >= 0.35 ? 0.75 : share >= 0.15 ? 0.5 : 0.375;
+    }
+    return share >= 0.28 ? 1 : share >= 0.18 ? 0.6 : share >= 0.13 ? 0.5 : 0.45;
   }
 
   private static int scaleSide(double pixels, double scale) {

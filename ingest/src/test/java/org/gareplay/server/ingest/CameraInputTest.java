@@ -23,10 +23,19 @@ class CameraInputTest {
       throws IOException {
     CameraInput input =
         new CameraInput(
-            url, null, false, false, null, AudioChannels.AUTOMATIC, CameraInput.DEFAULT_STALL_TIMEOUT, multicast);
+            url,
+            null,
+            false,
+            false,
+            null,
+            AudioChannels.AUTOMATIC,
+            CameraInput.DEFAULT_STALL_TIMEOUT,
+            multicast);
 
     if (expectedError == null) {
-      assertThat(input.resolveInput().toArguments()).containsSequence("-i", url).doesNotContain("-localaddr");
+      assertThat(input.resolveInput().toArguments())
+          .containsSequence("-i", url)
+          .doesNotContain("-localaddr");
     } else {
       assertThatThrownBy(input::resolveInput).hasMessageContaining(expectedError);
     }

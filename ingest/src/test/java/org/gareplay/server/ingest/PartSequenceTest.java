@@ -26,7 +26,7 @@ class PartSequenceTest {
     Source source = Source.ofParts(List.of(Part.ofInput(first), piped, Part.ofInput(first)));
 
     try (Pipeline pipeline =
-        new Pipeline(first, source, TestVideos.SMALL_FORMAT, new RepeatFilter(), null)) {
+        new Pipeline(first, source, TestVideos.SMALL_FORMAT, new RepeatFilter(), null, false)) {
       Path result =
           TestVideos.saveRecording(
               directory,

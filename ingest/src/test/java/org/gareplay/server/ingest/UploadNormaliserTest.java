@@ -162,9 +162,9 @@ class UploadNormaliserTest {
                     + TestVideos.H264
                     + "-f mp4"));
     assertThat(recording.format().renditionKbps())
-        .containsExactly(4000, 3200, 2400, 1600, 800, 400);
+        .containsExactly(4000, 3200, 2400, 1600, 1200, 800, 600, 400);
     List<Integer> widths = new ArrayList<>();
-    for (int rendition = 0; rendition < 6; rendition++) {
+    for (int rendition = 0; rendition < 8; rendition++) {
       LayerChunk chunk = recording.getWholeSegments(rendition).get(1);
       Segment segment = Segment.parse(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));
       widths.add(segment.getWidth());
@@ -172,7 +172,7 @@ class UploadNormaliserTest {
       int kbps = recording.format().renditionKbps().get(rendition);
       assertThat(8.0 * recording.toMp4(rendition).length / 4000).isBetween(0.8 * kbps, 1.05 * kbps);
     }
-    assertThat(widths).containsExactly(320, 320, 240, 240, 160, 120);
+    assertThat(widths).containsExactly(320, 320, 320, 320, 320, 192, 160, 144);
   }
 
   @ParameterizedTest

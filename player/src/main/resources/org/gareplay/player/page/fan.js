@@ -1,4 +1,5 @@
 import { findSubscribed, getPlayableStream, listCameras, renderCameras, selectStream } from './cameras.js';
+import { initialiseCaptions } from './captions.js';
 import { callApi, getElement, setText, showToast } from './common.js';
 import { MomentOffer, convertPositionMs, renderAngles, selectFirstVideo } from './moments.js';
 import { Player } from './player.js';
@@ -179,6 +180,7 @@ async function pollState() {
 
 video.onvolumechange = () => getElement('sound').setAttribute('aria-pressed', !video.muted);
 getElement('sound').onclick = () => (video.muted = !video.muted);
+initialiseCaptions(video, getElement('captions'));
 getElement('fullscreen').hidden = !document.fullscreenEnabled;
 getElement('fullscreen').onclick = () =>
   document.fullscreenElement ? document.exitFullscreen() : getElement('stage').requestFullscreen();

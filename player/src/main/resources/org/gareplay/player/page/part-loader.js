@@ -1,3 +1,4 @@
+import { CaptionReader } from './captions.js';
 import { waitMs } from './common.js';
 
 /** iPhones have only the managed variant, from iOS 17.1. */
@@ -20,11 +21,13 @@ export class PartLoader {
   #opened = waitForEvent(this.#source, 'sourceopen');
   #buffer = null;
   #codecs = null;
+  #captions;
   #signal;
 
   /** Attaches to video until signal aborts. */
   constructor(video, signal) {
     this.#signal = signal;
+    this.#captions = new CaptionReader(video);
     video.disableRemotePlayback = true; // ManagedMediaSource does not open otherwise.
     const url = URL.createObjectURL(this.#source);
     video.src = url;
@@ -64,6 +67,7 @@ export class PartLoader {
     // Browsers remove up to the next key frame, so the range ends just before this one.
     const endS = (part.start_ms - this.originMs - 1) / 1000;
     if (endS <= 0) return;
+    this.#captions.removeBefore(endS);
     this.#buffer.remove(0, endS);
     await waitForEvent(this.#buffer, 'updateend');
   }
@@ -83,6 +87,7 @@ export class PartLoader {
     while (!this.#tryAppend(bytes)) await waitMs(QUOTA_RETRY_MS);
     await waitForEvent(this.#buffer, 'updateend');
     this.#signal.throwIfAborted();
+    this.#captions.addPart(bytes, -this.originMs / 1000);
   }
 
   /** Returns false while the buffer is full, which lasts until more of a long clip has played. */

@@ -12,10 +12,10 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decoder's second output: a Unix domain socket in a private directory. In one output with the
- * video, missing audio would hold back the pictures.
+ * A further output of the decoder: a Unix domain socket in a private directory. In one output with
+ * the video, missing audio would hold back the pictures.
  */
-final class AudioSocket implements AutoCloseable {
+final class OutputSocket implements AutoCloseable {
   private static final int READ_BYTES = 4096;
 
   private final Path directory = Files.createTempDirectory("gareplay-audio");
@@ -23,7 +23,7 @@ final class AudioSocket implements AutoCloseable {
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private volatile @Nullable SocketChannel connection;
 
-  AudioSocket() throws IOException {
+  OutputSocket() throws IOException {
     try {
       server.bind(UnixDomainSocketAddress.of(path));
     } catch (IOException e) {

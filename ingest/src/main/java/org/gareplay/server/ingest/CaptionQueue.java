@@ -1,0 +1,76 @@
+package org.gareplay.server.ingest;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.gareplay.media.Captions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries CEA-608 captions past the raw pictures. ffmpeg can output them only within video, so the
+ * decoder also encodes each picture as one macroblock of H.264. Captions are a stream of bytes, so
+ * they join the next picture that is encoded, and no picture waits for them. Thread-safe.
+ */
+final class CaptionQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CaptionQueue.class);
+
+  /** A minute of both fields, which the longest fragment of a source can hold. */
+  private static final int MAX_BYTES = 60 * 60 * Captions.TRIPLET_BYTES;
+
+  private static final int START_CODE_BYTES = 3;
+
+  private final ByteBuffer triplets = ByteBuffer.allocate(MAX_BYTES);
+
+  /** Returns the decoder's arguments from {@code -map} up to the output's URL. */
+  static List<String> listOutputArguments(String videoStream) {
+    return FfmpegProcess.formatArguments(
+        "-map %s -vf scale=16:16:flags=neighbor,format=yuv420p,setsar=1,settb=1/30,setpts=N"
+            + " -fps_mode passthrough -enc_time_base 1:30 -c:v libx264 -preset ultrafast"
+            + " -tune zerolatency -threads 1 -qp 51 -a53cc 1 -f h264 -flush_packets 1",
+        videoStream);
+  }
+
+  /** Reads that output on a new thread, until its end. */
+  void startReader(Channel.Producer<ByteBuffer> output) {
+    Thread reader = new Thread(() -> readUnits(output), "decoder-captions");
+    reader.setDaemon(true);
+    reader.start();
+  }
+
+  /** Removes and returns as many triplets as fit into a frame. */
+  synchronized byte[] takeTriplets() {
+    byte[] taken =
+        new byte
+            [Math.min(triplets.position(), Captions.MAX_TRIPLET_COUNT * Captions.TRIPLET_BYTES)];
+    triplets.flip().get(taken).compact();
+    return taken;
+  }
+
+  private synchronized void addTriplets(byte[] added) {
+    triplets.put(added, 0, Math.min(added.length, triplets.remaining()));
+  }
+
+  /** A slice follows each unit of captions at once, and its start code ends that unit. */
+  private void readUnits(Channel.Producer<ByteBuffer> output) {
+    ByteArrayOutputStream unit = new ByteArrayOutputStream();
+    int latestBytes = -1;
+    try {
+      for (ByteBuffer bytes = output.readItem(); bytes != null; bytes = output.readItem()) {
+        while (bytes.hasRemaining()) {
+          latestBytes = latestBytes << 8 | (bytes.get() & 0xff);
+          unit.write(latestBytes);
+          if ((latestBytes & 0xffffff) == 1) {
+            if (unit.size() > START_CODE_BYTES + 1) {
+              addTriplets(Captions.readTriplets(unit.toByteArray()));
+            }
+            unit.reset();
+          }
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.debug("the captions have ended: {}", e.toString());
+    }
+  }
+}
