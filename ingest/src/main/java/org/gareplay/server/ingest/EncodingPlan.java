@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  *
  * @param live whether each frame must leave the encoder before the next one arrives
  * @param upload whether this is a clip, which is fetched in whole groups of pictures
- * @param compact whether the lower renditions have smaller pictures, to save CPU time
+ * @param compact whether the lower renditions have smaller pictures and all have one reference, to
+ *     save CPU time
  */
 record EncodingPlan(
     VideoFormat format, int framesPerSecond, boolean live, boolean upload, boolean compact) {
@@ -58,7 +59,7 @@ record EncodingPlan(
    * presets would spend bits on {@code psy}, which {@code veryfast} lacks.
    */
   private static final String X264_PARAMETERS =
-      ":mbtree=1:qcomp=0.5:aq-mode=2:psy=0:ref=2:stitchable=1";
+      ":mbtree=1:qcomp=0.5:aq-mode=2:aq-strength=0.8:psy=0:stitchable=1:ref=";
 
   /** Chooses full sizes if they leave the slack of a {@link LevelGovernor} on {@code coreCount}. */
   static EncodingPlan createPlan(
@@ -134,7 +135,7 @@ record EncodingPlan(
             getFramesPerGop(),
             kbps,
             kbps * (upload ? UPLOAD_RATE_BUFFER_MS : RATE_BUFFER_MS) / 1000,
-            format.draft() ? "" : X264_PARAMETERS));
+            format.draft() ? "" : X264_PARAMETERS + (compact ? 1 : 2)));
     arguments.addAll(live ? List.of("-tune", "zerolatency") : List.of());
     return arguments;
   }

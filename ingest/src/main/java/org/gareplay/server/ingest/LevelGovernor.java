@@ -18,6 +18,9 @@ final class LevelGovernor implements EncoderLadder.LevelChooser {
   /** The level below the base costs much quality, so the base level may use all the time. */
   private static final double MAX_PLANNED_BASE_LOAD = 0.87;
 
+  /** Nearer to 1, a backlog would delay the video for a long time. */
+  private static final double MAX_BASE_LOAD = 0.95;
+
   /** The delay at which the base level is left. A process's start alone can cost half of it. */
   private static final double MAX_BASE_LAG_SECONDS = 0.7;
 
@@ -41,7 +44,7 @@ final class LevelGovernor implements EncoderLadder.LevelChooser {
 
   @Override
   public int chooseLevel(int level, double load) {
-    lagSeconds = level == BASE_LEVEL ? Math.max(0, lagSeconds + load - 1) : 0;
+    lagSeconds = level == BASE_LEVEL ? Math.max(0, lagSeconds + load - MAX_BASE_LOAD) : 0;
     if (level > BASE_LEVEL ? load > MAX_LOAD : lagSeconds > MAX_BASE_LAG_SECONDS) {
       holdSeconds = Math.min(MAX_HOLD_SECONDS, Math.max(MIN_HOLD_SECONDS, 2 * holdSeconds));
       calmSeconds = 0;
