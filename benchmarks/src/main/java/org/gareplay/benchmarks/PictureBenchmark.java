@@ -127,7 +127,8 @@ public final class PictureBenchmark {
       }
       long nowNs = System.nanoTime();
       if (index >= 0) {
-        delaysMs[index] = (nowNs - startNs) / 1e6 - (FIRST_MEASURED_SEGMENT + index) * SEGMENT_MS;
+        delaysMs[index] =
+            (nowNs - startNs) / 1e6 - (double) (FIRST_MEASURED_SEGMENT + index) * SEGMENT_MS;
       }
       if (index == 0) {
         startTimes = readCpuTimes(publisher);

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +90,7 @@ public final class Packager {
     }
     boolean keySegment = frameCount % framesPerGop < framesPerSegment;
     frameCount += chunkFrameCount;
-    Map<FrameSource, List<Sample>> audioBySource = new IdentityHashMap<>();
+    IdentityHashMap<FrameSource, List<Sample>> audioBySource = new IdentityHashMap<>();
     long firstAudioIndex = audioFrameCount;
     List<LayerChunk> chunks = new ArrayList<>();
     for (int index = 0; index < inits.size(); index++) {

@@ -52,7 +52,7 @@ final class TestMedia {
     String[] pieces = Files.readString(file, ISO_8859_1).split("(?=" + firstSlice + ")", -1);
     byte[] bytes = HexFormat.of().parseHex(pairs.replace(" ", ""));
     for (int index = 0; index < bytes.length; index++) {
-      pieces[3 + index / 2] += index % 2 == 0 ? "\0\0\1\u00b2GA94\3\u0041\u00ff\u00fc" : "";
+      pieces[3 + index / 2] += index % 2 == 0 ? "\0\0\1\u00b2GA94\3A\u00ff\u00fc" : "";
       pieces[3 + index / 2] +=
           (char) (bytes[index] | (Integer.bitCount(bytes[index]) % 2 == 0 ? 0x80 : 0));
       pieces[3 + index / 2] += index % 2 == 0 ? "" : "\u00ff";

@@ -152,8 +152,17 @@ class LiveHlsTest {
     Path file =
         Files.writeString(
             directory.resolve("live.m3u8"),
-            "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n#EXTINF:2,\n1.ts\n"
-                + "#EXT-X-DISCONTINUITY\n#EXTINF:2,\n0.ts\n");
+            """
+            #EXTM3U
+            #EXT-X-TARGETDURATION:2
+            #EXTINF:2,
+            0.ts
+            #EXTINF:2,
+            1.ts
+            #EXT-X-DISCONTINUITY
+            #EXTINF:2,
+            0.ts
+            """);
 
     checkSkippedSegment(file);
   }
