@@ -173,7 +173,7 @@ final class LightEdge implements EdgeHost {
               false,
               new UplinkMessage.RecordVersions(
                   0, directory.version(), 0, Integer.MAX_VALUE, 0, directory.matchId(), 0),
-              new UplinkMessage.RadioReport(0, Placement.EXPECTED, 0),
+              new UplinkMessage.RadioReport(UplinkMessage.Reach.UNKNOWN, Placement.EXPECTED, 0),
               PlaybackReport.NONE,
               null);
       feed.callEdge(

@@ -169,7 +169,8 @@ final class LightPhone implements PhoneHost {
             100,
             true,
             radio.getVersions(reportedStreamId, keyEpoch),
-            new UplinkMessage.RadioReport(45, Placement.EXPECTED, 0),
+            new UplinkMessage.RadioReport(
+                new UplinkMessage.Reach(0, 300, true), Placement.EXPECTED, 0),
             new PlaybackReport(reportedStreamId, List.of(40, 0, 0, 0), 4_000_000),
             claim));
     statusDueUs = nowUs + statusIntervalUs - random.nextLong(statusIntervalUs / 4);

@@ -114,7 +114,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         100,
         true,
         new UplinkMessage.RecordVersions(0, 1, 0, 0, nowUs / 1000, SyntheticOrigin.MATCH_ID, 0),
-        new UplinkMessage.RadioReport(0, Placement.EXPECTED, 0),
+        new UplinkMessage.RadioReport(UplinkMessage.Reach.UNKNOWN, Placement.EXPECTED, 0),
         PlaybackReport.NONE,
         null);
   }

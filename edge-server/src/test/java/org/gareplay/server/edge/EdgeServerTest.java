@@ -162,7 +162,7 @@ class EdgeServerTest {
             100,
             true,
             new UplinkMessage.RecordVersions(0, 0, 0, 0, 0, 0, 0),
-            new UplinkMessage.RadioReport(0, Placement.EXPECTED, 0),
+            new UplinkMessage.RadioReport(UplinkMessage.Reach.UNKNOWN, Placement.EXPECTED, 0),
             PlaybackReport.NONE,
             null)
         .toBytes();

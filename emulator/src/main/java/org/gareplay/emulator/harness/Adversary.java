@@ -232,7 +232,9 @@ final class Adversary {
     boolean claimsLoss = kinds.contains(Action.ForgeKind.FEEDBACK);
     UplinkMessage.RadioReport radio =
         new UplinkMessage.RadioReport(
-            claimsHead ? 50 : status.radio().reachDb(),
+            claimsHead
+                ? new UplinkMessage.Reach(status.radio().reach().epoch(), 2000, false)
+                : status.radio().reach(),
             claimsLoss ? Placement.REMOTE : status.radio().placement(),
             status.radio().downlinkKbps());
     return new UplinkMessage.Status(

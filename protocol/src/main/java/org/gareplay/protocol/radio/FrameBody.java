@@ -71,10 +71,7 @@ public sealed interface FrameBody {
               reader.readList(
                   Feedback.MAX_ENTRY_COUNT,
                   in -> new ServiceReport.Age(in.readInt32(), in.readUint16())));
-      case Probe.TYPE_CODE ->
-          new Probe(
-              reader.readList(
-                  Feedback.MAX_ENTRY_COUNT, in -> new Probe.Level(in.readInt32(), in.readInt8())));
+      case Probe.TYPE_CODE -> new Probe(reader.readInt32(), (short) reader.readUint16() / 100.0);
       default -> throw new UnknownTypeException("frame", typeCode);
     };
   }
@@ -224,12 +221,13 @@ public sealed interface FrameBody {
     }
   }
 
-  /** Lets heads measure a standby's transmitter against their own. */
-  record Probe(List<Level> levels) implements FrameBody {
+  /**
+   * Lets the head {@code headId} measure a phone's transmitter against its own.
+   *
+   * @param levelDb how much stronger than its mean sender the phone heard that head's latest frame
+   */
+  record Probe(int headId, double levelDb) implements FrameBody {
     static final int TYPE_CODE = 17;
-
-    /** How much stronger than its mean sender the standby hears a head. */
-    public record Level(int phoneId, int levelDb) {}
 
     @Override
     public int getTypeCode() {
@@ -238,8 +236,7 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeList(
-          levels, (out, level) -> out.writeInt32(level.phoneId).writeInt8(level.levelDb));
+      writer.writeInt32(headId).writeInt16((int) Math.round(100 * levelDb) & 0xffff);
     }
   }
 

@@ -30,7 +30,7 @@ public sealed interface DownlinkMessage {
       case KeyDelivery.TYPE_CODE -> new KeyDelivery(KeyGrant.Sealed.readFrom(reader));
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
-      case ProbeRequest.TYPE_CODE -> new ProbeRequest();
+      case ProbeRequest.TYPE_CODE -> new ProbeRequest(reader.readInt32());
       case ServiceEvidence.TYPE_CODE -> ServiceEvidence.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
           new RecordDelivery(
@@ -213,13 +213,13 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** Asks a standby for one probe in its cluster's next turn. */
-  record ProbeRequest() implements DownlinkMessage {
+  /** Asks a phone to answer the next frame of the head {@code headId} with a probe. */
+  record ProbeRequest(int headId) implements DownlinkMessage {
     static final int TYPE_CODE = 31;
 
     @Override
     public byte[] toBytes() {
-      return new byte[] {TYPE_CODE};
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt32(headId).toByteArray();
     }
   }
 

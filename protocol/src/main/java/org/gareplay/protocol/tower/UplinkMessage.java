@@ -136,12 +136,25 @@ public sealed interface UplinkMessage {
   }
 
   /**
+   * The senders that a phone heard in one epoch of match time, whose number wraps.
+   *
+   * @param rssi whether its radio measures signal strengths, which a probe needs
+   */
+  record Reach(int epoch, int senderCount, boolean rssi) {
+    public static final Reach UNKNOWN = new Reach(0, 0, false);
+
+    /** Each head has at least two turns in this time. */
+    public static final long EPOCH_US = 1_000_000;
+
+    public static final int EPOCH_MASK = 0xff;
+  }
+
+  /**
    * What a phone has measured on its links.
    *
-   * @param reachDb 30 times the logarithm of 1 plus the blocks that it hears, or 0 if unknown
    * @param downlinkKbps the rate at which symbols have arrived from the edge, or 0 if unknown
    */
-  record RadioReport(double reachDb, Placement placement, int downlinkKbps) {}
+  record RadioReport(Reach reach, Placement placement, int downlinkKbps) {}
 
   /**
    * A phone's statement that it acts as a head, from which a new edge continues without a gap.
@@ -216,7 +229,7 @@ public sealed interface UplinkMessage {
               reader.readInt48(),
               reader.readInt64(),
               reader.readUint16());
-      double reachDb = reader.readUint16() / 100.0;
+      Reach reach = new Reach(reader.readUint8(), reader.readUint16(), reader.readBoolean());
       int downlinkKbps = reader.readUint16();
       PlaybackReport playback = PlaybackReport.readFrom(reader);
       HeadClaim claim = HeadClaim.readFrom(reader);
@@ -230,7 +243,7 @@ public sealed interface UplinkMessage {
           batteryPercent,
           headDutyAllowed,
           versions,
-          new RadioReport(reachDb, placement, downlinkKbps),
+          new RadioReport(reach, placement, downlinkKbps),
           playback,
           claim);
     }
@@ -254,7 +267,11 @@ public sealed interface UplinkMessage {
           .writeInt48(versions.timelineMs)
           .writeInt64(versions.matchId)
           .writeInt16(versions.keyEpoch);
-      writer.writeInt16((int) Math.round(100 * radio.reachDb)).writeInt16(radio.downlinkKbps);
+      writer
+          .writeInt8(radio.reach.epoch)
+          .writeInt16(radio.reach.senderCount)
+          .writeBoolean(radio.reach.rssi)
+          .writeInt16(radio.downlinkKbps);
 
       playback.writeTo(writer);
       return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();
@@ -345,7 +362,7 @@ public sealed interface UplinkMessage {
     }
   }
 
-  /** By how much a standby's probe was stronger than the reporting head. */
+  /** By how much a phone's probe was stronger than the reporting head. */
   record Comparison(int phoneId, int advantageDb) {}
 
   /**

@@ -33,8 +33,8 @@ final class RandomFaultRun {
      */
     DATABLE,
     /**
-     * The preferred edge fails too. Datable faults hit heads, because standbys watch only the
-     * senders that an edge has listed.
+     * The preferred edge fails too. Standbys watch only the senders that an edge has listed, and
+     * need a link to tell a cut one, so crashes and radio faults hit heads.
      */
     WITH_EDGE
   }
@@ -123,7 +123,7 @@ final class RandomFaultRun {
     }
     Consumer<TestPhone> fault = PHONE_FAULTS.get(random.nextInt(PHONE_FAULTS.size()));
     boolean stalled = network.getNowUs() - stallTimesUs.getOrDefault(sender, 0L) < SECOND_US;
-    if (faults == Faults.ALL || fault != TOWER_CUT || !stalled) {
+    if (faults == Faults.ALL || fault != TOWER_CUT || (faults == Faults.DATABLE && !stalled)) {
       fault.accept(sender);
       failedPhones.add(sender);
       faultTimesUs.add(network.getNowUs());

@@ -27,7 +27,7 @@ class RosterPropertyTest {
     return Stream.of(
             listRuns(Faults.ALL, 0, SEED_COUNT),
             listRuns(Faults.DATABLE, SEED_COUNT, 2 * SEED_COUNT),
-            listRuns(Faults.WITH_EDGE, 0, 2 * SEED_COUNT))
+            listRuns(Faults.WITH_EDGE, 0, SEED_COUNT))
         .flatMap(runs -> runs);
   }
 

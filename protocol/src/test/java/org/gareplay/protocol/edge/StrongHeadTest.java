@@ -10,6 +10,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,43 @@ class StrongHeadTest {
 
     assertThat(network.listHeads()).containsAll(expected);
     assertThat(network.listBroadcasts(FrameBody.Probe.class)).isEmpty();
+  }
+
+  @Test
+  void shouldFindStrongestOfHundredPhonesWithinTenSeconds() {
+    List<TestPhone> expected = network.enrolViewers(86).subList(81, 86);
+    expected.forEach(phone -> phone.txBiasDb = 2);
+    network.phones.stream()
+        .filter(phone -> !expected.contains(phone))
+        .forEach(phone -> phone.txBiasDb = -4);
+    network.repeatTask(
+        SECOND_US / 5,
+        () ->
+            network.origin.publishSegment(
+                network.origin.captureSegment(TestOrigin.LIVE_ID, 20_000, false)));
+
+    network.runUntil(() -> network.listHeads().equals(expected), 8 * SECOND_US);
+  }
+
+  @Test
+  void shouldKeepHeadsIfOnlyOneProbeOfPhoneIsStrong() {
+    TestPhone phone = members.get(0);
+    phone.transmitFilter =
+        frame ->
+            frame.body() instanceof FrameBody.Probe probe
+                    && phone.listBroadcasts(FrameBody.Probe.class).isEmpty()
+                ? new Frame(
+                    frame.senderId(),
+                    frame.block(),
+                    false,
+                    frame.powerDbm(),
+                    frame.clockUs(),
+                    new FrameBody.Probe(probe.headId(), probe.levelDb() - 10))
+                : frame;
+    network.streamSegments(5);
+
+    assertThat(phone.listBroadcasts(FrameBody.Probe.class)).hasSizeGreaterThan(1);
+    assertThat(edge.removals).isEmpty();
   }
 
   @Test

@@ -102,7 +102,7 @@ class WalkingTest {
                     status.headDutyAllowed(),
                     status.versions(),
                     new UplinkMessage.RadioReport(
-                        status.radio().reachDb(), status.radio().placement(), kbps),
+                        status.radio().reach(), status.radio().placement(), kbps),
                     status.playback(),
                     status.claim())
                 : message;

@@ -55,10 +55,7 @@ class FrameTest {
             new FrameBody.ServiceReport(-1, true, List.of(new FrameBody.ServiceReport.Age(7, 700))),
             "10",
             "ff 01 0001 00000007 02bc"),
-        arguments(
-            new FrameBody.Probe(List.of(new FrameBody.Probe.Level(9, -2))),
-            "11",
-            "0001 00000009 fe"),
+        arguments(new FrameBody.Probe(9, -2.5), "11", "00000009 ff06"),
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(

@@ -33,7 +33,7 @@ class TowerMessageTest {
   private static final String STATUS_HEX =
       "02 05 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
           + "06 0000000000000007 00000008 ffffffff 00000000000a 000000000000000b 000c"
-          + "1c52 1964 0000004e 0003 090100 0001e240 0000 ";
+          + "09 012c 01 1964 0000004e 0003 090100 0001e240 0000 ";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -107,7 +107,7 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.Stripe(1, 2, true, true, false, 3, List.of(new byte[] {9})),
             "07 0000000000000001 0000000000000002 02 00 0003 0001 0001 09"),
-        arguments(new DownlinkMessage.ProbeRequest(), "1f"),
+        arguments(new DownlinkMessage.ProbeRequest(9), "1f 00000009"),
         arguments(
             new DownlinkMessage.ServiceEvidence(
                 List.of(new DownlinkMessage.ServiceEvidence.Entry(3, 4, 7000, true, 9))),
@@ -259,7 +259,8 @@ class TowerMessageTest {
         80,
         true,
         new UplinkMessage.RecordVersions(6, 7, 8, -1, 10, 11, 12),
-        new UplinkMessage.RadioReport(72.5, Placement.EXPECTED, 6500),
+        new UplinkMessage.RadioReport(
+            new UplinkMessage.Reach(9, 300, true), Placement.EXPECTED, 6500),
         new PlaybackReport(78, List.of(9, 1, 0), 123_456),
         claim);
   }

@@ -13,23 +13,12 @@ import org.jspecify.annotations.Nullable;
  * dated on the cluster's turn clock, so their delay in the tower does not change them.
  */
 final class Candidate {
-  /** The spread of transmit strength among phones, 2 dB, squared. */
-  private static final double PRIOR_VARIANCE = 4;
-
-  /** The error of one comparison, squared: fading, and each phone's mean signal strength. */
-  private static final double COMPARISON_VARIANCE = 8;
-
-  /** Old comparisons lose their weight in this time: phones move, and hear more senders. */
-  private static final double MEMORY_US = 10e6;
-
-  /** The statuses of about a minute. */
-  static final int REACH_SAMPLE_COUNT = 8;
-
   /** A head that hears no other has by then had three queries go unanswered. */
   private static final long MIN_SUSPECT_US =
       FailoverBudget.SILENCE_US + 3 * FailoverBudget.QUERY_INTERVAL_US;
 
   final Session session;
+  final Strength strength = new Strength();
 
   /** When its latest term ended in which no peer heard it. */
   long unheardTermEndUs = Times.NEVER_US;
@@ -48,11 +37,6 @@ final class Candidate {
   private boolean claiming;
 
   private boolean departed;
-  private double reachDb;
-  private int reachCount;
-  private long comparedAtUs;
-  private double gainDb;
-  private double gainVariance = PRIOR_VARIANCE;
 
   Candidate(Session session) {
     this.session = session;
@@ -171,44 +155,5 @@ final class Candidate {
         && !isDismissalPending()
         && session.getConfirmedAtUs() >= session.getStatusRequestedAtUs()
         && lagUs - session.roundTrip.getMinimumUs() < Head.MAX_QUEUE_DELAY_US;
-  }
-
-  /** Adds a reach relative to the cluster's. The mean starts from a sample of 0. */
-  void addReach(double sampleDb) {
-    reachDb += (sampleDb - reachDb) / (1 + Math.min(++reachCount, REACH_SAMPLE_COUNT));
-  }
-
-  /** Returns by how much the phone is estimated to be heard better than the cluster's mean. */
-  double getStrengthDb() {
-    return reachDb + gainDb;
-  }
-
-  /** Returns the standard deviation of {@link #getStrengthDb}. */
-  double getErrorDb() {
-    return Math.sqrt(gainVariance);
-  }
-
-  /** Updates both estimates, as a Kalman filter, with a measured advantage over {@code other}. */
-  void compareWith(long nowUs, Candidate other, double advantageDb) {
-    ageGain(nowUs);
-    other.ageGain(nowUs);
-    double variance = gainVariance + other.gainVariance + COMPARISON_VARIANCE;
-    // A false report moves an estimate no further than an unlikely true one.
-    double limitDb = 3 * Math.sqrt(variance);
-    double errorDb = Math.max(-limitDb, Math.min(limitDb, advantageDb - (gainDb - other.gainDb)));
-    correctGain(errorDb, variance);
-    other.correctGain(-errorDb, variance);
-  }
-
-  private void ageGain(long nowUs) {
-    double growth = PRIOR_VARIANCE * (nowUs - comparedAtUs) / MEMORY_US;
-    gainVariance = Math.min(PRIOR_VARIANCE, gainVariance + growth);
-    comparedAtUs = nowUs;
-  }
-
-  private void correctGain(double errorDb, double totalVariance) {
-    double weight = gainVariance / totalVariance;
-    gainDb += weight * errorDb;
-    gainVariance *= 1 - weight;
   }
 }

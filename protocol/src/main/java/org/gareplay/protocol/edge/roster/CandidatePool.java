@@ -13,10 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.time.FailoverBudget;
-import org.gareplay.protocol.time.Times;
-import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
@@ -24,42 +21,35 @@ import org.jspecify.annotations.Nullable;
 
 /** The enrolled phones of one cluster, ranked for head duty, with the best kept as standbys. */
 final class CandidatePool {
-  /** The least advantage that is worth a handover; estimates of equal phones differ by less. */
-  private static final double HYSTERESIS_DB = 2.5;
-
-  /** Duty of this length costs the hysteresis. A failed phone ranks last for as long. */
+  /** Duty of this length costs a handover. A failed phone ranks last for as long. */
   private static final long TERM_US = 90_000_000;
 
-  /** Limits the reach that a phone can claim; a crowd's body loss varies by less. */
-  private static final double MAX_REACH_DB = 4;
-
   /** While downlinks limit a recovery, one that is a third faster is worth a handover. */
-  private static final double DOWNLINK_DB = 3 * HYSTERESIS_DB;
+  private static final double DOWNLINK_WEIGHT = 3;
 
   /** Limits the advantage that a phone can claim for its downlink. */
   private static final double MAX_DOWNLINK_RATIO = 3;
 
-  /** A cluster probes at most once per second: this often at first, and then per two terms. */
-  private static final int PROBE_COUNT = 10;
+  /** A change of standbys costs only messages, so it needs less advantage than a handover. */
+  private static final double STANDBY_MARGIN = 0.2;
 
   /** The cost of the smallest drawback, which no strength or past duty outweighs. */
-  private static final double DRAWBACK_DB = 1000;
+  private static final double DRAWBACK_COST = 1000;
 
   final List<Session> sessions = new ArrayList<>();
 
   /** The phones on duty that are no heads, in the order in which they take over. */
   final List<Candidate> standbys = new ArrayList<>();
 
+  final StrengthSurvey strengths;
   private final List<Candidate> heads = new ArrayList<>();
   private final Map<Integer, Candidate> candidatesByPhoneId = new LinkedHashMap<>();
   private final Downlink downlink;
-  private final TokenBucket probes = new TokenBucket();
   private boolean downlinkLimited;
-  private double meanReachDb;
-  private long probedAtUs = Times.NEVER_US;
 
   CandidatePool(Downlink downlink) {
     this.downlink = downlink;
+    strengths = new StrengthSurvey(downlink);
   }
 
   void addSession(Session session) {
@@ -78,17 +68,6 @@ final class CandidatePool {
 
   Candidate getCandidate(Session session) {
     return Objects.requireNonNull(findCandidate(session.phoneId));
-  }
-
-  /** Compares a phone's reach with the latest reports, because all vary with the channel's load. */
-  void onStatus(Session session) {
-    double reachDb = session.getStatus().radio().reachDb();
-    if (reachDb > 0) {
-      meanReachDb = meanReachDb == 0 ? reachDb : meanReachDb;
-      double sampleDb = Math.max(-MAX_REACH_DB, Math.min(MAX_REACH_DB, reachDb - meanReachDb));
-      getCandidate(session).addReach(sampleDb);
-      meanReachDb += sampleDb / Candidate.REACH_SAMPLE_COUNT;
-    }
   }
 
   Stream<Candidate> streamPhonesOnDuty() {
@@ -112,8 +91,8 @@ final class CandidatePool {
     }
   }
 
-  /** Returns the cost of giving duty to a phone, in dB of transmit strength. */
-  double getCostDb(long nowUs, Candidate candidate) {
+  /** Returns the cost of giving duty to a phone. A difference of 1 is worth a handover. */
+  double getCost(long nowUs, Candidate candidate) {
     Session session = candidate.session;
     boolean head = candidate.getDuty() == Duty.HEAD;
     long penaltyUs = head ? 0 : Math.max(0, TERM_US - (nowUs - session.dutyRecord.getFailedAtUs()));
@@ -127,17 +106,17 @@ final class CandidatePool {
       session.isVisitor(),
       penaltyUs > 0
     };
-    // A quarter of a battery costs the hysteresis, and each further halving doubles that.
+    // A quarter of a battery costs a handover, and each further halving doubles that.
     int batteryPercent = session.getStatus().batteryPercent();
     int tier = 0;
     for (boolean drawback : drawbacks) {
       tier = 2 * tier + (drawback ? 1 : 0);
     }
-    return DRAWBACK_DB * (tier + penaltyUs / (2.0 * TERM_US))
-        + HYSTERESIS_DB * session.dutyRecord.getDutyUs(nowUs) / TERM_US
-        + HYSTERESIS_DB * 25 / Math.max(LOW_BATTERY_PERCENT, Math.min(100, batteryPercent))
-        - candidate.getStrengthDb()
-        - getDownlinkAdvantageDb(session);
+    return DRAWBACK_COST * (tier + penaltyUs / (2.0 * TERM_US))
+        + (double) session.dutyRecord.getDutyUs(nowUs) / TERM_US
+        + 25.0 / Math.max(LOW_BATTERY_PERCENT, Math.min(100, batteryPercent))
+        - strengths.getStrength(candidate)
+        - getDownlinkAdvantage(session);
   }
 
   /** Sets whether the heads' downlinks limit a recovery, which makes faster phones better heads. */
@@ -146,7 +125,7 @@ final class CandidatePool {
   }
 
   /** Compares a downlink with the slowest head's. An unmeasured one has no advantage. */
-  private double getDownlinkAdvantageDb(Session session) {
+  private double getDownlinkAdvantage(Session session) {
     if (!downlinkLimited) {
       return 0;
     }
@@ -157,18 +136,13 @@ final class CandidatePool {
             .min()
             .orElse(Integer.MAX_VALUE);
     double ratio = (double) session.getStatus().radio().downlinkKbps() / slowestKbps;
-    return DOWNLINK_DB * (Math.max(1, Math.min(MAX_DOWNLINK_RATIO, ratio)) - 1);
+    return DOWNLINK_WEIGHT * (Math.max(1, Math.min(MAX_DOWNLINK_RATIO, ratio)) - 1);
   }
 
   private static boolean isClaimingFalsely(Candidate candidate) {
     return !candidate.getDuty().isTransmitting()
         && !candidate.isDismissalPending()
         && candidate.session.getStatus().claim() != null;
-  }
-
-  /** Returns an advantage in units of the hysteresis. */
-  double getAdvantage(long nowUs, Candidate candidate, Candidate head) {
-    return (getCostDb(nowUs, head) - getCostDb(nowUs, candidate)) / HYSTERESIS_DB;
   }
 
   /** Returns the best standby that still reports and meets {@code condition}. */
@@ -182,7 +156,7 @@ final class CandidatePool {
             Comparator.comparing((Candidate standby) -> !standby.isReady())
                 .thenComparing(standby -> standby.isDraining(nowUs))
                 .thenComparing(Candidate::isRadioSilent)
-                .thenComparingDouble(standby -> getCostDb(nowUs, standby)))
+                .thenComparingDouble(standby -> getCost(nowUs, standby)))
         .orElse(null);
   }
 
@@ -215,10 +189,7 @@ final class CandidatePool {
     streamAvailableMembers().forEach(member -> setDuty(nowUs, member, Duty.STANDBY));
   }
 
-  /**
-   * Dismisses the standbys that are silent or surplus, and those that a member may clearly beat.
-   * Only standbys are measured, so an unmeasured member counts as stronger by its error.
-   */
+  /** Dismisses the standbys that are silent or surplus, and those that a member beats. */
   void updateStandbys(long nowUs, boolean keepSurplus) {
     if (sessions.size() == heads.size()) {
       return;
@@ -236,7 +207,7 @@ final class CandidatePool {
         dismissPhone(nowUs, standby);
       }
     }
-    Comparator<Candidate> order = Comparator.comparingDouble(phone -> getBoundDb(nowUs, phone));
+    Comparator<Candidate> order = Comparator.comparingDouble(phone -> getCost(nowUs, phone));
     for (int count = 0; count < sessions.size(); count++) {
       Candidate best = streamAvailableMembers().min(order).orElse(null);
       Candidate worst =
@@ -250,8 +221,7 @@ final class CandidatePool {
       } else if (worst != null
           && !keepSurplus
           && (surplusCount > 0
-              || (best != null
-                  && getBoundDb(nowUs, best) + HYSTERESIS_DB / 5 < getBoundDb(nowUs, worst)))) {
+              || (best != null && getCost(nowUs, best) + STANDBY_MARGIN < getCost(nowUs, worst)))) {
         dismissPhone(nowUs, worst);
       } else {
         break;
@@ -261,33 +231,16 @@ final class CandidatePool {
     standbys.sort(Comparator.comparingLong(standby -> getTier(nowUs, standby)));
   }
 
-  /** Has the standby measured that is most likely to beat {@code head}, if one may. */
-  void requestProbe(long nowUs, Candidate head) {
-    if (nowUs - probedAtUs < LIMIT_US) {
-      return;
-    }
-    Candidate standby =
-        standbys.stream()
-            .filter(
-                phone -> phone.getDuty() == Duty.STANDBY && phone.getErrorDb() > HYSTERESIS_DB / 2)
-            .min(Comparator.comparingDouble(phone -> getBoundDb(nowUs, phone)))
-            .orElse(null);
-    if (standby != null
-        && getBoundDb(nowUs, standby) - standby.getErrorDb() + HYSTERESIS_DB
-            < getCostDb(nowUs, head)
-        && probes.tryTake(nowUs, 1, PROBE_COUNT * 1e6 / (2 * TERM_US), PROBE_COUNT)) {
-      probedAtUs = nowUs;
-      downlink.sendMessage(standby.session.connectionId, new DownlinkMessage.ProbeRequest());
-    }
+  /** Has the phones measured that may beat a head. */
+  void requestProbes(long nowUs) {
+    Map<Candidate, Double> costs = new LinkedHashMap<>();
+    candidatesByPhoneId.values().forEach(phone -> costs.put(phone, getCost(nowUs, phone)));
+    strengths.requestProbes(
+        nowUs, costs.keySet(), heads, phone -> Objects.requireNonNull(costs.get(phone)));
   }
 
   /** Returns the rank of a phone's drawbacks. */
   long getTier(long nowUs, Candidate candidate) {
-    return Math.round(getCostDb(nowUs, candidate) / DRAWBACK_DB);
-  }
-
-  /** Returns an optimistic cost. */
-  private double getBoundDb(long nowUs, Candidate candidate) {
-    return getCostDb(nowUs, candidate) - candidate.getErrorDb();
+    return Math.round(getCost(nowUs, candidate) / DRAWBACK_COST);
   }
 }

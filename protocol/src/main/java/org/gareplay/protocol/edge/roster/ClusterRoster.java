@@ -207,7 +207,7 @@ public final class ClusterRoster {
     HeadClaim claim = session.getStatus().claim();
     boolean member = !isHead(session);
     onMessage(nowUs, session);
-    pool.onStatus(session);
+    pool.strengths.addReach(pool.getCandidate(session), session.getStatus().radio().reach());
     probe.onStatus(nowUs, pool.getCandidate(session));
     if (claim == null) {
       session.forgetAssignment(); // The phone may have restarted, and gets it again.
@@ -265,8 +265,8 @@ public final class ClusterRoster {
 
       for (Comparison comparison : heartbeat.comparisons()) {
         Candidate peer = pool.findCandidate(comparison.phoneId());
-        if (peer != null && peer != candidate && peer.getDuty() == Duty.STANDBY) {
-          peer.compareWith(nowUs, candidate, comparison.advantageDb());
+        if (peer != null && peer != candidate) {
+          pool.strengths.addComparison(candidate, peer, comparison.advantageDb());
         }
       }
     }
@@ -332,6 +332,7 @@ public final class ClusterRoster {
       selector.replaceUndeliveringHeads(nowUs, readUpToUs);
       if (reviewing) {
         reviewedAtUs = nowUs;
+        pool.requestProbes(nowUs);
         selector.rotateHead(nowUs, headCount);
       }
       if (!ownedElsewhere) {

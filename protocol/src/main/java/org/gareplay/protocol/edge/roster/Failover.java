@@ -201,7 +201,7 @@ final class Failover {
           term.getEndedAtUs() + (roundTrip.getSmoothedUs() - roundTrip.getMinimumUs()) / 2;
       // A member sends no heartbeats, so the confirmation of its dismissal stands for them.
       boolean received =
-          phone.getReceivingAtUs() >= stoppedAtUs - Heartbeat.INTERVAL_US
+          phone.getReceivingAtUs() >= stoppedAtUs - (term.overdue ? Heartbeat.INTERVAL_US : 0)
               || (phone.getDuty() == Duty.MEMBER && !phone.isDismissalPending());
       if (!term.served || ownedElsewhere || (received && phone.getWitnessedAtUs() >= stoppedAtUs)) {
         roster.removeTerm(term);

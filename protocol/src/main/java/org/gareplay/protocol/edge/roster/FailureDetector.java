@@ -208,6 +208,8 @@ final class FailureDetector {
     // It may have crashed during a stall, until peers have heard it outlast the longest one.
     long outlivedUs = term.candidate.getWitnessedAtUs() - term.heardAtUs;
     boolean undecided = term.loss == Loss.LINK && outlivedUs > 0 && outlivedUs < LIMIT_US;
+    // While the whole cluster is silent, the phones' search for an edge adds to the outage.
+    undecided |= heardAtUs - term.heardAtUs < Heartbeat.STANDBY_INTERVAL_US;
     return getOverdueUs(term) > (undecided ? 2 * LIMIT_US : LIMIT_US)
         || (term.overdue
             && getUnheardUs(term) > 2 * getMinRadioTimeoutUs()

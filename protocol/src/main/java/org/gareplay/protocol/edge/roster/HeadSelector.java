@@ -140,12 +140,11 @@ final class HeadSelector {
         roster.terms.stream()
             .filter(other -> other.getState() == State.HEAD && isSettled(nowUs, other))
             .filter(other -> !keepsSupplied || !other.head.supplied || isDeclining(other))
-            .max(Comparator.comparingDouble(other -> pool.getCostDb(nowUs, other.candidate)))
+            .max(Comparator.comparingDouble(other -> pool.getCost(nowUs, other.candidate)))
             .orElse(null);
     if (term == null) {
       return;
     }
-    pool.requestProbe(nowUs, term.candidate);
     // A handover would take the standby that a loss is about to need.
     if (!isDeclining(term)
         && (detector.isAnyInDoubt(nowUs)
@@ -203,11 +202,17 @@ final class HeadSelector {
     int phoneId = standby.session.phoneId;
     // The phones that a displaced head left behind take all optional slots with direct downloads.
     // Without video, a successor would have nothing to prove its radio with.
-    double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
+    double advantage =
+        pool.getCost(nowUs, head.candidate)
+            - pool.getCost(nowUs, standby)
+            - pool.strengths.getPreliminaryAdvantage(standby, head.candidate);
+    // Weak heads cause the top-ups that take those slots, so a clear gain may use the margin too.
     return advantage > (isBusy(nowUs) ? 1 : 3)
         && (head.session.isDisplaced()
             ? downloaders.canAdmitWithMargin(phoneId)
-            : downloaders.canAdmitOptional(phoneId)
+            : (advantage > 2
+                    ? downloaders.canAdmitWithMargin(phoneId)
+                    : downloaders.canAdmitOptional(phoneId))
                 && standby.getReceivingAtUs() > standby.getDutySinceUs()
                 && standby.isReady());
   }

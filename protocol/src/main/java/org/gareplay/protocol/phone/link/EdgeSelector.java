@@ -297,14 +297,15 @@ public final class EdgeSelector {
 
   /**
    * Returns whether the selected edge is probably busy with handshakes, which a search would
-   * double. A phone on duty cannot wait for that.
+   * double. A phone on duty waits only after a return, whose block's handshakes arrive together.
    */
   private boolean isAwaitingHandshake() {
     return !searching
         && timer.getNowUs() >= Math.min(moveDueUs, getSearchDueUs())
-        && timer.getNowUs() - unansweredSinceUs < CONNECT_TIMEOUT_US
-        && timer.getNowUs() - heartbeatAtUs > FailoverBudget.LIMIT_US
-        && host.getConnectionState(edgeId) == ConnectionState.ACCEPTED;
+        && ((edgeId == getEdgeId(0) && timer.getNowUs() - movedAtUs < FailoverBudget.LIMIT_US)
+            || (timer.getNowUs() - unansweredSinceUs < CONNECT_TIMEOUT_US
+                && timer.getNowUs() - heartbeatAtUs > FailoverBudget.LIMIT_US
+                && host.getConnectionState(edgeId) == ConnectionState.ACCEPTED));
   }
 
   public void onTimer() {

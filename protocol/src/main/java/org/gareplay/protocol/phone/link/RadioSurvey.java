@@ -13,7 +13,7 @@ import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
-/** Derives reach and the nearest block from received frames. */
+/** Derives the nearest block from received frames. */
 public final class RadioSurvey {
 
   private static final long BLOCK_EPOCH_US = 2_000_000;
@@ -54,7 +54,7 @@ public final class RadioSurvey {
   /** Whether frames come with a signal strength. */
   private boolean measured;
 
-  private long videoSinceUs = Times.FOREVER_US;
+  private boolean videoHeard;
   private Placement placement = Placement.EXPECTED;
 
   public RadioSurvey(LocalTimer timer, Locality locality, FrameSender sender) {
@@ -80,7 +80,7 @@ public final class RadioSurvey {
   /** Samples the own heads' video, because they may send no control frame for a whole epoch. */
   public void onDataFrame(Frame frame, float snrDb) {
     if (frame.block() == locality.getBlock() && timer.getNowUs() >= ownSampleDueUs) {
-      videoSinceUs = Math.min(videoSinceUs, timer.getNowUs());
+      videoHeard = true;
       ownSampleDueUs = timer.getNowUs() + BLOCK_EPOCH_US / (4 * MIN_BLOCK_SAMPLE_COUNT);
       recordBlock(frame, Float.isNaN(snrDb) ? 0 : frame.powerDbm() - snrDb - sender.getNoiseDbm());
     }
@@ -95,15 +95,13 @@ public final class RadioSurvey {
     }
   }
 
-  public UplinkMessage.RadioReport createReport(int downlinkKbps) {
-    // Body loss is reciprocal, and each dB of it hides about 8 % of the blocks in range.
-    double reachDb = isReachKnown() ? 30 * StrictMath.log10(1 + locality.getNearbyBlockCount()) : 0;
-    return new UplinkMessage.RadioReport(reachDb, placement, downlinkKbps);
+  public UplinkMessage.RadioReport createReport(UplinkMessage.Reach reach, int downlinkKbps) {
+    return new UplinkMessage.RadioReport(reach, placement, downlinkKbps);
   }
 
-  /** Returns whether the phone has heard video for long enough to count the blocks in range. */
-  public boolean isReachKnown() {
-    return timer.getNowUs() - videoSinceUs > BLOCK_EPOCH_US;
+  /** Returns whether the phone has received video from its own block. */
+  public boolean hasHeardVideo() {
+    return videoHeard;
   }
 
   public Placement getPlacement() {

@@ -23,6 +23,7 @@ import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.tower.UplinkMessage.PeerReport;
+import org.gareplay.protocol.tower.UplinkMessage.Reach;
 import org.jspecify.annotations.Nullable;
 
 /** A phone's {@link Duty}: its assignment, heartbeats, takeover and step-down. */
@@ -40,7 +41,7 @@ public final class HeadRole {
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
   private final SightingLog sightings;
-  private final StrengthMeter strengths = new StrengthMeter();
+  private final StrengthMeter strengths;
   private final SenderMonitor monitor;
   private final ShareRecoder recoder;
   private final StartBurst startBurst;
@@ -56,7 +57,6 @@ public final class HeadRole {
   private long resumedAtUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
-  private boolean probeRequested;
 
   /** When a new sender that still has no stripe starts with recoded video, out of turn. */
   private long burstDueUs = Times.FOREVER_US;
@@ -89,6 +89,7 @@ public final class HeadRole {
     this.receiver = receiver;
     this.relay = relay;
     this.sightings = sightings;
+    strengths = new StrengthMeter(timer, clock, random, sender);
     monitor = new SenderMonitor(timer, random, sender, edge);
     recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
     startBurst = new StartBurst(timer, clock, cache, receiver, relay);
@@ -105,7 +106,7 @@ public final class HeadRole {
 
   /** Returns whether the phone answers the next frame of a head with a probe. */
   public boolean isProbeDue() {
-    return probeRequested && assignment != null;
+    return strengths.isProbePending();
   }
 
   public boolean isActive() {
@@ -177,8 +178,12 @@ public final class HeadRole {
     }
   }
 
-  public void onProbeRequest() {
-    probeRequested = true;
+  public void onProbeRequest(DownlinkMessage.ProbeRequest request) {
+    strengths.onProbeRequest(request.headId());
+  }
+
+  Reach getReach() {
+    return strengths.getReach();
   }
 
   public void onDismissed() {
@@ -210,8 +215,9 @@ public final class HeadRole {
   }
 
   public void onFrame(Frame frame, long receivedAtUs, float rssiDbm) {
-    int pathLossDb = StrengthMeter.getPathLossDb(frame, rssiDbm);
-    strengths.onFrame(frame, pathLossDb);
+    if (frame.fromHead()) {
+      strengths.onHeadFrame(frame, rssiDbm, isActive());
+    }
     monitor.onFrame(frame, receivedAtUs);
     // A delayed or replayed copy says nothing about its sender's health.
     if (frame.block() != locality.getBlock()
@@ -221,18 +227,10 @@ public final class HeadRole {
     }
     monitor.onPeerFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Probe probe && isActive()) {
-      strengths.onProbe(frame.senderId(), probe, pathLossDb, sender.getPhoneId());
+      strengths.onProbe(frame, probe, rssiDbm);
     } else if (frame.fromHead()) {
-      sightings.onHeadFrame(frame, receivedAtUs, pathLossDb);
-      if (probeRequested
-          && assignment != null
-          && assignment.headIds().contains(frame.senderId())
-          && pathLossDb > 0) {
-        probeRequested = false; // It follows a head's frame, and so falls into the cluster's turn.
-        sender.sendControlFrame(
-            strengths.createProbe(sightings.getPathLossesDb(assignment.headIds())),
-            sender.getProfile().maxPowerDbm());
-      }
+      sightings.onHeadFrame(frame, receivedAtUs);
+      strengths.sendDueProbe(frame, rssiDbm);
     }
   }
 

@@ -20,7 +20,6 @@ public final class SightingLog {
   private static final class Peer {
     long heardAtUs;
     int frameCount;
-    double pathLossDb;
 
     /**
      * The tag of a random one of the frames since the previous report, so no forger can hide all.
@@ -43,7 +42,7 @@ public final class SightingLog {
   }
 
   /** Notes a current frame of a phone that transmits as a head of the own cluster. */
-  void onHeadFrame(Frame frame, long receivedAtUs, int pathLossDb) {
+  void onHeadFrame(Frame frame, long receivedAtUs) {
     Peer peer = peersById.computeIfAbsent(frame.senderId(), unused -> new Peer());
     // Without duty, no report restarts the count.
     peer.sampledCount =
@@ -53,24 +52,10 @@ public final class SightingLog {
     }
     peer.heardAtUs = receivedAtUs;
     peer.frameCount += frame.body() instanceof FrameBody.Data ? 1 : 0;
-    // The mean of the last few frames has less fading.
-    peer.pathLossDb += (pathLossDb - peer.pathLossDb) / (peer.pathLossDb == 0 ? 1 : 4);
     // One entry of a heartbeat is left for the phone itself.
     if (peersById.size() >= Heartbeat.MAX_PEER_COUNT) {
       peersById.remove(peersById.keySet().iterator().next());
     }
-  }
-
-  /** Returns the mean path loss from each of {@code headIds} that has been heard. */
-  Map<Integer, Double> getPathLossesDb(List<Integer> headIds) {
-    Map<Integer, Double> pathLossesDb = new LinkedHashMap<>();
-    peersById.forEach(
-        (phoneId, peer) -> {
-          if (headIds.contains(phoneId)) {
-            pathLossesDb.put(phoneId, peer.pathLossDb);
-          }
-        });
-    return pathLossesDb;
   }
 
   /** Returns the heads that are not overdue, and resets the counts of their video frames. */

@@ -111,18 +111,20 @@ public final class StatusReporter {
   public void onTimer() {
     boolean dutyAllowed = duty.isHeadDutyAllowed();
     boolean spareBattery = duty.hasSpareBattery();
+    // While video runs, weak heads cost top-ups, so the first reach does not wait for its turn.
+    boolean reachKnown = survey.hasHeardVideo() && head.getReach().senderCount() > 0;
     boolean changed =
         edge.isConnected()
             && (dutyAllowed != reportedDutyAllowed
                 || spareBattery != reportedSpareBattery
                 || playout.getStreamId() != reportedStreamId
-                || survey.isReachKnown() != reportedReach
+                || reachKnown != reportedReach
                 || survey.getPlacement() != reportedPlacement
                 || (reportedClaim && !head.isActive()));
     if (timer.pollDeadline(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
       reportedDutyAllowed = dutyAllowed;
       reportedSpareBattery = spareBattery;
-      reportedReach = survey.isReachKnown();
+      reportedReach = reachKnown;
       reportedClaim = head.isActive();
       reportedPlacement = survey.getPlacement();
       reportedStreamId = playout.getStreamId();
@@ -139,7 +141,7 @@ public final class StatusReporter {
               duty.getBatteryPercent(),
               dutyAllowed,
               records.getVersions(reportedStreamId),
-              survey.createReport(downlinkKbps.getAsInt()),
+              survey.createReport(head.getReach(), downlinkKbps.getAsInt()),
               playback,
               head.createClaim()));
 

@@ -16,7 +16,7 @@ class SightingLogTest {
   private void receiveVideoFrames(long timeUs, int frameCount) {
     FrameBody body = new FrameBody.Data(1, new byte[16], 0, 16, null);
     for (int index = 0; index < frameCount; index++) {
-      sightings.onHeadFrame(new Frame(HEAD_ID, 0, true, 15, 0, TAG, body), timeUs, 70);
+      sightings.onHeadFrame(new Frame(HEAD_ID, 0, true, 15, 0, TAG, body), timeUs);
     }
   }
 
