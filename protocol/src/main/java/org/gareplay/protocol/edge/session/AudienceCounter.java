@@ -36,6 +36,9 @@ public final class AudienceCounter {
   /** A phone stops reporting when its answers fail, so at most a few follow one that it repeats. */
   private static final int REMEMBERED_REPORT_COUNT = 2 * LatePlayback.MAX_ENTRY_COUNT;
 
+  /** The rate of regular reports. It bounds the ids that an untrusted phone makes the edge keep. */
+  private static final double REPORTS_PER_SECOND = 1 / 7.5;
+
   /** A camera has stalled when its next segment is overdue by this much. */
   private static final long STALL_MS = 3000;
 
@@ -105,6 +108,15 @@ public final class AudienceCounter {
 
     /** The counted reports that the phone may repeat elsewhere, until its next status tells. */
     final List<SentReport> recentReports = new ArrayList<>(1);
+
+    final TokenBucket repeatableAllowance = new TokenBucket();
+
+    void addRecentReport(SentReport report) {
+      if (recentReports.size() == REMEMBERED_REPORT_COUNT) {
+        recentReports.remove(0);
+      }
+      recentReports.add(report);
+    }
 
     boolean isDuplicate(long reportedAtUs) {
       return Arrays.stream(reportTimesUs)
@@ -181,14 +193,14 @@ public final class AudienceCounter {
       long nowUs, int phoneId, int block, long reportedAtUs, PlaybackReport report) {
     Reporter known = reportersByPhoneId.get(phoneId);
     if (known != null) {
-      settleReports(known, reportedAtUs, report.earlierUnconfirmed());
+      settleReports(nowUs, known, reportedAtUs, report.earlierUnconfirmed());
     }
     if (isCounting() && !report.isEmpty()) {
       Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
       reporter.addReportTime(reportedAtUs);
       Viewing added = takeViewing(nowUs / 1000, reporter.allowance, report);
       if (!added.isEmpty()) {
-        reporter.recentReports.add(
+        reporter.addRecentReport(
             new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs));
         viewing
             .computeIfAbsent(getCameraName(report), key -> new HashMap<>())
@@ -215,7 +227,7 @@ public final class AudienceCounter {
       if (!added.isEmpty()) {
         long reportId = deriveReportId(phoneId, entry.reportedAtUs());
         if (!entry.sentBefore()) {
-          reporter.recentReports.add(new SentReport(reportId, late.sentAtUs()));
+          reporter.addRecentReport(new SentReport(reportId, late.sentAtUs()));
         }
         lateViewing.merge(
             new LateKey(
@@ -245,12 +257,16 @@ public final class AudienceCounter {
    * Forgets an id only on proof that no other edge gets its report: a status that precedes the
    * report's first repetition shows that it is confirmed.
    */
-  private void settleReports(Reporter reporter, long statusAtUs, boolean earlierUnconfirmed) {
+  private void settleReports(
+      long nowUs, Reporter reporter, long statusAtUs, boolean earlierUnconfirmed) {
     for (Iterator<SentReport> reports = reporter.recentReports.iterator(); reports.hasNext(); ) {
       SentReport sent = reports.next();
       long ageUs = statusAtUs - sent.sentAtUs();
       if (ageUs <= 0 || ageUs >= PlaybackReport.CONFIRMATION_TIMEOUT_US) {
-        repeatableReportIds.add(sent.id());
+        if (reporter.repeatableAllowance.tryTake(
+            nowUs, 1, REPORTS_PER_SECOND, REMEMBERED_REPORT_COUNT)) {
+          repeatableReportIds.add(sent.id());
+        }
         reports.remove();
       } else if (!earlierUnconfirmed) {
         reports.remove();

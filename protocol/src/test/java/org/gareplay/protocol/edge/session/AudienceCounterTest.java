@@ -20,6 +20,8 @@ import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage.LatePlayback;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AudienceCounterTest {
   private static final long NOW_US = 1000 * SECOND_US;
@@ -176,6 +178,23 @@ class AudienceCounterTest {
     assertThat(sample.viewing().get(AudienceSample.NO_CAMERA).get(4).playCounts())
         .isEqualTo(Map.of("replay/(fans)", 1L));
     assertThat(sample.toString()).doesNotContain("upload-1", "A fan's name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void shouldKeepFewIdsOfAPhoneWhoseClockStandsStillOrRunsBackwards(int stepUs) {
+    for (int index = 0; index < 300; index++) {
+      counter.addReport(
+          NOW_US + 2 * SECOND_US * index,
+          7,
+          4,
+          NOW_US + (long) stepUs * index,
+          createReport(1).withEarlierUnconfirmed());
+    }
+
+    // One for each 7.5 s of these 600, and twice the 32 that the edge remembers.
+    assertThat(counter.takeSample(NOW_US, 0).unsettledReportIds())
+        .hasSizeLessThanOrEqualTo(80 + 64);
   }
 
   private static PlaybackReport createReport(int streamId) {
