@@ -108,8 +108,8 @@ final class CameraWorker {
   private void downloadSegments(Map<Integer, String> namesByStreamId)
       throws IOException, InterruptedException {
     long deadlineUs = ServerClock.getNowUs() + LEADER_TIMEOUT_US;
-    OptionalInt leaderId;
-    while ((leaderId = venue.findLeader()).isEmpty()) {
+    OptionalInt leaderId = venue.findLeader();
+    for (; leaderId.isEmpty(); leaderId = venue.findLeader()) {
       if (ServerClock.getNowUs() > deadlineUs) {
         return;
       }

@@ -21,7 +21,7 @@ public final class CrowdBenchmark {
   /** The generators load their classes, and the cameras get their streams. */
   private static final int START_DELAY_S = 10;
 
-  private static final int STEADY_END_S = CrowdReport.WARM_UP_S + 21;
+  private static final int STEADY_END_S = CrowdReport.MAX_ENROLMENT_S + 21;
   private static final int RUSH_S = 5 + HttpCut.TIMEOUT_S;
 
   private interface FaultAction {

@@ -11,8 +11,10 @@ import org.gareplay.server.transport.VenueFile;
 
 /** Prints the figures of a crowd's merged histories beside their limits. */
 final class CrowdReport {
-  /** The steady state begins this long after the start: the limit of the enrolment. */
-  static final int WARM_UP_S = 60;
+  /** The steady state begins {@link #WARM_UP_S} after the enrolment, and at the latest here. */
+  static final int MAX_ENROLMENT_S = 60;
+
+  private static final int WARM_UP_S = 30;
 
   private static final double MAX_STRIPE_DELAY_MS = 20;
   private static final double MAX_GAP_MS = 1000;
@@ -50,7 +52,7 @@ final class CrowdReport {
         CameraWorker.CAMERA_COUNT);
     report.checkCount("blocks without one complete history", checker.countIncompleteBlocks(), 0);
     report.checkCount("failed cameras", checker.countFailedCameras(), 0);
-    report.checkLimit("enrolment of all phones, s", checker.getEnrolmentS(), WARM_UP_S);
+    report.checkLimit("enrolment of all phones, s", checker.getEnrolmentS(), MAX_ENROLMENT_S);
     printActivity(new Period("enrolment", run.startUs(), phases.get(0).startUs));
     for (int index = 0; index < phases.size(); index++) {
       Phase phase = phases.get(index);
@@ -67,8 +69,10 @@ final class CrowdReport {
   }
 
   /** Each phase lasts until the next, so that no event is left out. */
-  private static List<Phase> listPhases(Period run, Optional<Period> rush, List<Fault> faults) {
-    long steadyUs = run.startUs() + 1_000_000L * WARM_UP_S;
+  private List<Phase> listPhases(Period run, Optional<Period> rush, List<Fault> faults) {
+    long steadyUs =
+        run.startUs()
+            + (long) (1e6 * Math.min(MAX_ENROLMENT_S, checker.getEnrolmentS() + WARM_UP_S));
     List<Phase> phases = new ArrayList<>(List.of(new Phase("steady", steadyUs, 0)));
     faults.forEach(fault -> phases.add(new Phase(fault.name, fault.timeUs, 1)));
     rush.ifPresent(period -> phases.add(new Phase("rush", period.startUs(), 0)));
