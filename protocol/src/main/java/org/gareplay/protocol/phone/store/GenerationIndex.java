@@ -87,8 +87,8 @@ final class GenerationIndex {
 
   /** Returns {@code segment} with valid {@link SegmentState#generations}. */
   SegmentState unpackSegment(SegmentState segment) {
-    if (segment.packedGenerations != null && segment.manifestRecord != null) {
-      GenerationPacker.unpackSegment(segment, segment.manifestRecord, segment.packedGenerations);
+    if (segment.packed && segment.manifestRecord != null) {
+      GenerationPacker.unpackSegment(segment, segment.manifestRecord, contents);
       for (GenerationState generation : segment.generations) {
         packedWithoutContent.remove(generation.id);
         addGeneration(generation);
@@ -98,7 +98,7 @@ final class GenerationIndex {
     return segment;
   }
 
-  /** Packs the unreferenced segments that have not progressed after {@code idleSinceUs}. */
+  /** Packs the unreferenced segments that have been idle since {@code idleSinceUs}. */
   void packSegments(long idleSinceUs) {
     Set<SegmentState> referenced = Collections.newSetFromMap(new IdentityHashMap<>());
     for (SegmentCache.ReferenceSource source : referenceSources) {
@@ -107,24 +107,16 @@ final class GenerationIndex {
     unpackedSegments.removeIf(
         segment ->
             segment.quotaId == SegmentQuota.NO_QUOTA_ID // It has been evicted.
-                || (isIdle(segment, idleSinceUs)
+                || (GenerationPacker.isPackable(segment, idleSinceUs)
                     && !referenced.contains(segment)
                     && tryPack(segment)));
   }
 
-  private static boolean isIdle(SegmentState segment, long idleSinceUs) {
+  private boolean tryPack(SegmentState segment) {
     for (GenerationState generation : segment.generations) {
-      if (generation.progressAtUs > idleSinceUs) {
+      if (unpacked.get(generation.id) != generation) {
         return false;
       }
-    }
-    return true;
-  }
-
-  private boolean tryPack(SegmentState segment) {
-    if (!GenerationPacker.isPackable(segment)
-        || segment.generations.stream().anyMatch(other -> unpacked.get(other.id) != other)) {
-      return false;
     }
     for (GenerationState generation : segment.generations) {
       removeGeneration(generation);

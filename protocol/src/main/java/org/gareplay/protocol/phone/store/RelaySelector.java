@@ -6,7 +6,7 @@ import org.gareplay.protocol.radio.Rate;
 /** Chooses, among the members known to hold one generation, the one that this phone asks for it. */
 public final class RelaySelector {
   /** A relay is replaced after this many requests in a row have brought no symbol. */
-  static final int MAX_UNANSWERED_COUNT = 4;
+  private static final int MAX_UNANSWERED_COUNT = 4;
 
   /** About the fading of a link; a smaller advantage is no reason to change the relay. */
   private static final float HYSTERESIS_DB = 4;
@@ -15,9 +15,9 @@ public final class RelaySelector {
   private static final float SUFFICIENT_SNR_DB =
       (float) Rate.MBPS_54.getRequiredSnrDb() + HYSTERESIS_DB;
 
-  int relayId;
-  float relayScoreDb;
-  int unansweredCount = MAX_UNANSWERED_COUNT;
+  private int relayId;
+  private float relayScoreDb;
+  private int unansweredCount = MAX_UNANSWERED_COUNT;
 
   /**
    * Considers a member that offered the generation, or that is {@code sending} its symbols. The

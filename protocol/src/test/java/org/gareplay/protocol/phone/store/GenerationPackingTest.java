@@ -2,11 +2,8 @@ package org.gareplay.protocol.phone.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.PhoneConfig;
@@ -33,25 +30,38 @@ class GenerationPackingTest {
   private final SegmentState segment = cache.addManifest(source.getManifest(), source.record());
   private final GenerationState first = segment.generations.get(0);
 
-  /** Fails when a field is added to the state, but not to the packer. */
   @Test
-  void shouldRestoreEveryField() throws IllegalAccessException {
-    SplittableRandom random = new SplittableRandom(1);
-    for (int round = 0; round < 200; round++) {
-      List<GenerationState> expected = segment.generations;
-      for (GenerationState generation : expected) {
-        randomizeFields(generation, random);
-        randomizeFields(generation.relay, random);
-        generation.active = false;
-      }
-      assertThat(GenerationPacker.isPackable(segment)).isTrue();
-      GenerationPacker.packSegment(segment);
-      GenerationPacker.unpackSegment(segment, source.record(), segment.packedGenerations);
+  void shouldRestoreWhatRulesReadOfOldGenerations() {
+    cache.storeContent(first, source.contents().get(0));
+    first.striped = true;
+    first.firstSymbolAtUs = 7;
+    advanceTime(IDLE_US);
 
-      assertThat(segment.generations)
-          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("segment", "record", "info")
-          .isEqualTo(expected);
-    }
+    GenerationState found = cache.findGeneration(first.info.id());
+    assertThat(found).isNotSameAs(first);
+    assertThat(found.verified).isTrue();
+    assertThat(found.striped).isTrue();
+    assertThat(found.firstSymbolAtUs).isEqualTo(7);
+    assertThat(cache.listRecentGenerations(IDLE_US - SegmentCache.MAX_RECENT_AGE_US)).isEmpty();
+  }
+
+  @Test
+  void shouldCheckUnverifiedContentAfterUnpacking() {
+    cache.storeContent(first, new byte[first.info.length()]);
+    first.verified = false;
+    advanceTime(IDLE_US);
+
+    assertThat(cache.loadContent(cache.findGeneration(first.info.id()))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotPackGenerationWithRecentFrameOrStripe(boolean stripe) {
+    first.heardAtUs = stripe ? Times.NEVER_US : IDLE_US - 1;
+    first.suppliedAtUs = stripe ? IDLE_US - 1 : Times.NEVER_US;
+    advanceTime(IDLE_US);
+
+    assertThat(cache.findGeneration(first.info.id())).isSameAs(first);
   }
 
   @ParameterizedTest
@@ -61,7 +71,7 @@ class GenerationPackingTest {
       cache.storeContent(first, source.contents().get(0));
     }
     advanceTime(IDLE_US);
-    assertThat(segment.packedGenerations).isNotNull();
+    assertThat(segment.packed).isTrue();
 
     GenerationState found = cache.findGeneration(first.info.id());
     assertThat(found.complete).isEqualTo(complete);
@@ -77,7 +87,7 @@ class GenerationPackingTest {
 
     references.clear();
     advanceTime(IDLE_US);
-    assertThat(segment.packedGenerations).isNotNull();
+    assertThat(segment.packed).isTrue();
   }
 
   @Test
@@ -139,23 +149,5 @@ class GenerationPackingTest {
         store,
         new ContentKeys(timer, 1),
         id -> false);
-  }
-
-  private static void randomizeFields(Object target, SplittableRandom random)
-      throws IllegalAccessException {
-    for (Field field : target.getClass().getDeclaredFields()) {
-      if (Modifier.isFinal(field.getModifiers()) || !field.getType().isPrimitive()) {
-        continue;
-      }
-      field.setAccessible(true);
-      long value = random.nextLong() >> random.nextInt(3, 64);
-      if (field.getType() == boolean.class) {
-        field.setBoolean(target, random.nextBoolean());
-      } else if (field.getType() == long.class) {
-        field.setLong(target, random.nextInt(4) == 0 ? Times.NEVER_US : value);
-      } else {
-        field.setInt(target, (int) value);
-      }
-    }
   }
 }
