@@ -8,7 +8,7 @@ fewer free cores than threads, a barrier would wait for every descheduled thread
 ## Design
 
 A batch ends when its tasks are done, whichever threads took part. Each thread starts on its own
-contiguous range and then steals. Idle threads spin for 100 µs and then park. Threads are woken along
+contiguous range and then steals. An idle worker spins for 15 µs, and the caller for 100 µs, and then parks. Threads are woken along
 a tree. I did not time a plain barrier or `ForkJoinPool`.
 
 ## Experiments
@@ -30,11 +30,15 @@ window does not predict.
 | Idle policy | `arena.json` | `stand.json` |
 |---|---|---|
 | Spin 10 µs | 0.726 | 0.277 |
-| Spin 100 µs (kept) | 0.757 | 0.302 |
+| Spin 100 µs | 0.757 | 0.302 |
 | Spin 100 µs, then yield until 1.5 ms | 0.774 | 0.313 |
 
 Yielding gains 2 to 4 %, and keeps every core busy through the serial phase. That is a bad trade on a
 shared machine.
+
+Later, a profile on 32 cores put a tenth of the CPU time in that spinning. With 10 µs for all threads, 17 s of match day took 1,186 instead of 1,263 core-seconds,
+and 74 instead of 72 s, in one run each. So only the caller, whose wakeup delays the next batch, keeps 100 µs. With 15 µs for the workers, 40 s of `cluster.json` on 4 threads took
+38.9 and 38.9 instead of 46.2 and 42.8 core-seconds, and 18.3 and 18.2 instead of 19.5 and 18.0 s. That pair of limits was not timed on 32 cores.
 
 ## What limits scaling
 

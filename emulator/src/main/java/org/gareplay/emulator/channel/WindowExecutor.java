@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * not when all threads have arrived, so a descheduled thread that holds no task delays nothing.
  */
 public final class WindowExecutor implements AutoCloseable {
-  /** How long an idle thread spins before it parks. */
-  private static final long SPIN_NS = 100_000;
+  /** How long an idle worker spins before it parks: about the CPU time of a park and a wakeup. */
+  private static final long WORKER_SPIN_NS = 15_000;
+
+  /** The caller spins longer, because its wakeup delays the next batch. */
+  private static final long CALLER_SPIN_NS = 100_000;
 
   /** The distance between cursors, in ints, that avoids false sharing. */
   private static final int CURSOR_STRIDE = 16;
@@ -135,7 +138,7 @@ public final class WindowExecutor implements AutoCloseable {
       if (!jobs.isEmpty()) {
         jobs.remove().run();
       } else if (current == finished) {
-        spinOrPark(idleSinceNs);
+        spinOrPark(idleSinceNs, WORKER_SPIN_NS);
       } else {
         unparkChildren(threadIndex);
         current.runTasks(threadIndex);
@@ -154,8 +157,8 @@ public final class WindowExecutor implements AutoCloseable {
     }
   }
 
-  private static void spinOrPark(long idleSinceNs) {
-    if (System.nanoTime() - idleSinceNs < SPIN_NS) {
+  private static void spinOrPark(long idleSinceNs, long spinNs) {
+    if (System.nanoTime() - idleSinceNs < spinNs) {
       Thread.onSpinWait();
     } else {
       LockSupport.park();
@@ -199,7 +202,7 @@ public final class WindowExecutor implements AutoCloseable {
     @Nullable Throwable awaitTasks(long idleSinceNs) {
       Throwable previousFailure = previous == null ? null : previous.awaitTasks(idleSinceNs);
       while (remainingCount.get() > 0) {
-        spinOrPark(idleSinceNs);
+        spinOrPark(idleSinceNs, CALLER_SPIN_NS);
       }
       return previousFailure == null ? failure.get() : previousFailure;
     }
