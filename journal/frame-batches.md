@@ -1,4 +1,4 @@
-# The cost of a received frame, and batches that were reverted
+# The cost of a received frame, and batches
 
 ## Problem
 
@@ -34,7 +34,7 @@ The C2 compiler takes 60 to 70 core-seconds before it settles. Short runs measur
 
 CPU time of the simulating thread on an arc of 1,200 phones for 12 s:
 
-| Change | Commit | History | Gain by itself | On main |
+| Change | Commit | History | Gain by itself | Kept at first |
 |---|---|---|---|---|
 | Receivers share one `EncodedFrame`; `FloodDetector` skips its map below the limit | `19fa7861` | Identical | 71.3 to 68.1 s | Yes |
 | The feedback scan skips abandoned generations | `f6a6507e` | Identical | 87.1 to 73.7 s, and 62.5 to 61.6 s | Yes |
@@ -66,7 +66,7 @@ Means and standard deviations of 20 paired seeds, without and with all changes o
 
 The median wait rises by 3.4 ms, which is outside the spread of the first scenario. Airtime, failover times and false takeovers stay within theirs.
 
-## Why they were reverted
+## Why they were reverted at first
 
 Two tests fail with them. Both also fail without them on other seeds, so the changes only moved a failure onto seed 1:
 
@@ -77,8 +77,58 @@ Two tests fail with them. Both also fail without them on other seeds, so the cha
 
 Neither cause was traced, and a test's seed is not changed to make it pass. `c3cc68e1` reverts the changes. The long simulations did not finish with them.
 
-## Next steps
+## The whole bowl
 
-1. Fix those two failures on all seeds, then revert `c3cc68e1`. Measure the batches alone on the whole bowl.
-2. Do not activate a generation of an unneeded rendition until a symbol of it arrives. That shortens all three passes.
-3. Keep a due time per needed generation, so that a timer visits only what is due.
+The arc was the wrong workload: it was nearly idle, and its profile was half JIT compilation ([jit-inlining.md](jit-inlining.md)). In the whole bowl under load, frames take 49 % of the CPU time,
+timers 14 %, the channel 11 % and the collector 9 %. Over half of the frames' part is the first load from one of some thirty objects. So the batches came back, with three changes:
+
+- The simulator holds frames in arrays of the partition (`FrameBatches`), so that holding one reads no object of the phone.
+- Only a manifest or a completed generation of the watched stream runs the playout. Other streams' records and generations cause no timer at all.
+- The reordered feedback scan stayed out.
+
+Core-seconds per simulated second, from second 4 to 9 of the whole match day. Each is one run on two cores of a loaded Xeon, and they overlapped only partly.
+
+| Code | Core-seconds | Gain by itself |
+|---|---|---|
+| Before, on three cores, earlier | 50 | |
+| Hash bits in `LongMap`'s slots, one key array per stream, no `TreeMap` of decoders; identical history | 55 | None measurable. A small ring took 43.3 instead of 43.8 s, side by side. |
+| Also the batches | 48.7 | 12 % |
+| Also the playout's gate, and the review of generations every 100 ms | 48.3 | Within the noise, with one camera |
+
+The first 17 s of match day on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC), with the heads' crash at 9.1 s. The first row has the host's stolen time in its slowest run.
+
+| Code | Wall time, s | CPU time, core-seconds | Phones' tasks, s |
+|---|---|---|---|
+| Without batches and gate | 108, 93, 79 | 1,615, 1,570, 1,463 | 1,188, 1,221, 1,054 |
+| With them | 72, 65, 64, 66 | 1,263, 1,245, 1,249, 1,178 | 921, 830, 837, 841 |
+| The same with partitions of 96 | 73 | 1,367 | 1,002 |
+| The same on 16 threads | 81 | 969 | 754 |
+
+The two rows of repeated runs mix both [inlining limits](jit-inlining.md). Means and standard deviations of seeds 101 to 120 with 200 ms segments, without and with batches and gate:
+
+| Scenario | `motion_share` | `played_mbps` | `wait_p50_ms` | `tower_copies` |
+|---|---|---|---|---|
+| head-churn.json, 40 phones | 1, 0.99997 | 4.01, 4.01 | 98.9 ± 2.0, **102.3** ± 1.8 | 1.135 ± 0.009, 1.136 ± 0.007 |
+| shadowed-members.json, 60 phones, 20 s | 0.955 ± 0.043, 0.944 ± 0.058 | 3.84 ± 0.16, 3.79 ± 0.22 | 250 ± 120, 272 ± 130 | 1.065 ± 0.014, 1.064 ± 0.013 |
+| cameras-stand.json, 148 phones, 24 s, no events | 0.9998, 0.99995 | 3.48 ± 0.17, 3.43 ± 0.17 | 157 ± 7, 160 ± 9 | 0.160 ± 0.018, 0.159 ± 0.019 |
+
+The median wait again rises by 3.4 ms. Airtime, failover times and false takeovers stay within their spread. The two tests above pass on their seeds; their other seeds were not run again.
+
+## What remains
+
+Shares of the CPU time on 32 cores, with the batches:
+
+| Part | % |
+|---|---|
+| Video frames; of that, matching windows with its rank and decoding | 18; 8 |
+| What every frame updates: clocks, meters, failure detectors | 11 |
+| Records | 4 |
+| Timers; of that, live playout | 12; 4 |
+| Channel | 12 |
+| Threads that spin, before [the shorter spin](window-executor.md) | 10 |
+| Edges; collector; JIT | 6; 5; 3 |
+
+No part is large, so a third of da272c7e's CPU time needs a third off each. Not tried: members could skip the meters that only heads and standbys report,
+and a longer lookahead would need fewer barriers.
+
+With real bytes on 1,000 phones, cameras-stand.json spends 40 % in the codec, which is [at its roofline](codec-kernel.md), and 10 % in SHA-256. No change of the protocol's bookkeeping can halve that run.

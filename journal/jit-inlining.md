@@ -23,3 +23,9 @@ All have the same history.
 | `FreqInlineSize=50` (chosen) | | | 52 |
 
 One option gives nearly all of the gain. Class-data sharing was not tried: it shortens class loading, which is not where the time goes.
+
+## What it costs
+
+Compiled code is somewhat slower. The whole match day on three cores reached its fourth second after 214 instead of 247 core-seconds with all three limits, and then took 56 instead of 50 per simulated second, in one run each.
+On 32 cores, 17 s of it took 1,263 and 1,178 core-seconds with the chosen option, and 1,245 and 1,249 without. One option therefore serves all sizes; a long run of a whole bowl may be a few percent faster with
+`GAREPLAY_JAVA_OPTS=-XX:FreqInlineSize=325`.

@@ -40,16 +40,34 @@ and 2.6 and 1.4 s in the collector's pauses. A gain of 5 % is within the noise o
 A record is interned only after the phone has verified it. Interning at the parse would be simpler, but `RecordQueue` compares instances,
 so a head would then drop a second delivery of one record, and the history would change.
 
+## Forgetting instead of packing
+
+`goal-bowl.json` then held 13.4 GB after 32 s, and grew by 0.3 GB a second: too much for a heap of 20 GB. `goal-stadium.json` held 34 GB after 30 s. The stadium's histogram at about 22 s had,
+per phone, 500 segments, 240 unpacked generations, 250 `ByteBuffer`s around recoded symbols, and 15 null spaces, each in a matrix of twice its size with its own scratch tables.
+
+The table above rejects dropping the repair state, because some rules read it later. Going through them showed that only three things matter after 4 s without a frame or a stripe:
+whether the content was verified, whether the phone was a head for it, and the time of the first symbol, from which a clip estimates its rate. A segment now keeps one value of each,
+and its generations are rebuilt from the manifest. Frame counts are only compared with earlier readings while a reference source holds the generation. The known relay is lost, and found again by an offer.
+
+| Change | History | Gain by itself |
+|---|---|---|
+| Recoded symbols in two arrays | Identical | About 13 kB per phone in the stadium, computed from its histogram |
+| A null space keeps only its words | Identical | 7 kB per phone of `long[]` |
+| No packed bytes | Identical on 10 seeds of `goal-stand.json` with 124 phones, and on `rejoin.json`. `old-replays.json` changes: clips start after 571 instead of 796 ms, and `tower_copies` is 1.178 instead of 1.170, on one seed. | 400,000 arrays and 42 MB, or 56 kB per phone |
+| `-XX:ObjectAlignmentInBytes=16` for heaps of 32 to 63 GiB, which keeps references compressed | Identical | Not measured |
+
+The middle rows are from a ring of about 750 phones with the bowl's four cameras, after 29 s. Together they lowered its heap from 309 to 259 MB.
+
 ## What remains
 
 | Part | kB per phone |
 |---|---|
-| Packed generations; `SegmentState`; sorted arrays | 44; 43; 9 |
+| `SegmentState`; sorted arrays | 50; 9 |
 | `MemoryContentStore`; `ContentIndex` | 39; 20 |
 | The generations of the last 4 to 6 s | 56 |
 | Symbol buffers and matrices | about 65 |
 
-In 28 blocks at 80 MHz, phones overhear more generations than they complete, and the unpacked ones take 87 kB. Neither the full bowl nor the stadium was measured here.
+In 28 blocks at 80 MHz, phones overhear more generations than they complete, and the unpacked ones take 87 kB. 
 
-The next steps, by gain: one array of packed bytes per stream in place of a `SegmentState` and a byte array per segment (about 45 kB);
+The next steps, by gain: arrays per stream in place of a `SegmentState` per segment (about 35 kB);
 a simulated store that shares its table of contents between phones (30 kB); `Need` and `RelaySelector` only for incomplete generations (12 kB).
