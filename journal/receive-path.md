@@ -82,3 +82,16 @@ alternating runs on a 32-vCPU AMD EPYC virtual machine, on six cores beside the 
 I expected the signatures to cost a visible share. The two durations do not differ by more than the runs do, so nothing was
 changed for the target of 1 %. The slowest round with 200 ms was 0.65. With 2 s, the first two runs are above all of
 `6b7445c`'s; the first also misses the earlier target of 0.5 %.
+
+## With batches
+
+da272c7e and f346d0a7 with the smaller segments, alternately on one core of a loaded Xeon, with 200 ms segments:
+
+| Code | % of a core | First round | Wakeups a second |
+|---|---|---|---|
+| da272c7e | 0.71, 0.61, 0.56 | 2.3, 2.3, 2.5 | One per frame |
+| [Batches](frame-batches.md) | 0.72, 0.74, 0.64 | 2.5, 2.6, 1.9 | 120, for 1,176 frames |
+
+A frame waits 3.8 ms on average and at most 8.0 ms, in virtual time. The replay charges nothing for a wakeup, and its one phone fits the cache, so it shows neither gain of the batches;
+the new code was slower in each pair, by less than the rounds of one run differ. The aim of half the CPU time is missed. Of the replaying thread, decoding takes about 20 %, the disk cache 20 %,
+Ed25519 14 %, SHA-256 14 % and decryption 5 %. Keeping the newest contents in memory would save the 8 % that reads them back.
