@@ -49,12 +49,20 @@ public record Load(
   }
 
   /**
-   * Returns the rendition to relay. Until the coordinator has allocated {@code stream}, that is the
-   * best one that fits into the spare capacity, or else the lowest.
+   * Returns the rendition to relay. The streams that the coordinator has not allocated yet divide
+   * the spare capacity equally, and each takes the best rendition that fits, or else the lowest.
    */
-  public int selectRendition(Directory.Entry stream) {
+  public int selectRendition(Directory directory, Directory.Entry stream) {
+    long unallocatedCount =
+        directory.streams().stream()
+            .filter(other -> !other.stopped())
+            .filter(
+                other ->
+                    allocations.stream().noneMatch(held -> held.streamId() == other.streamId()))
+            .count();
+    double availableKbps = getSpareKbps() / Math.max(1, unallocatedCount);
     List<Integer> ladderKbps = stream.format().renditionKbps();
-    int fitting = (int) ladderKbps.stream().filter(other -> other > getSpareKbps()).count();
+    int fitting = (int) ladderKbps.stream().filter(other -> other > availableKbps).count();
     return Math.min(
         ladderKbps.size() - 1,
         allocations.stream()

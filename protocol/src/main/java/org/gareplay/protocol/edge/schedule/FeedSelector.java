@@ -52,7 +52,7 @@ final class FeedSelector {
           Directory.Entry stream = directory.streams().get(rank);
           // A phone that misses the relayed rendition asks for the lowest, close to its deadline.
           int lowest = stream.format().getRenditionCount() - 1;
-          int planned = part.zone().load().selectRendition(stream);
+          int planned = part.zone().load().selectRendition(directory, stream);
           int current = choices.getRendition(block, stream.streamId(), Integer.MAX_VALUE);
           masksByRank[rank] |= 1 << lowest | 1 << planned | 1 << current;
         }

@@ -27,6 +27,7 @@ final class RenditionChoices {
 
   /** Takes the choices from {@code agreed} if the segment begins a group. */
   void fixChoices(
+      Directory directory,
       Directory.Entry stream,
       int number,
       boolean keyFrame,
@@ -42,7 +43,7 @@ final class RenditionChoices {
       Allocation allocation = zone.load().getAllocation(stream.streamId());
       Choice choice =
           new Choice(
-              zone.load().selectRendition(stream),
+              zone.load().selectRendition(directory, stream),
               allocation.isWhole(number / stream.format().getSegmentsPerGop()));
       zone.blocks().stream()
           .filter(block -> inSector.test(block.id()))

@@ -300,15 +300,21 @@ class RateControlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.34, 5", "0.5, 3", "0.9, 0"})
-  void shouldRelayUnallocatedCameraOnlyInSpareCapacity(double share, int expectedRendition) {
+  @CsvSource({"0.34, 1, 5", "0.5, 1, 3", "0.9, 1, 0", "0.9, 3, 2"})
+  void shouldRelayUnallocatedCamerasOnlyInSpareCapacity(
+      double share, int cameraCount, int expectedRendition) {
     venue.setDelivery(share);
     venue.runFor(SETTLED_US);
-    Directory.Entry camera =
-        new Directory.Entry(
-            LIVE_ID + 1, "new", false, new StreamFormat(2000, 2000, SyntheticVenue.LADDER_KBPS));
+    List<Directory.Entry> streams = new ArrayList<>(venue.directory.streams());
+    StreamFormat format = streams.get(0).format();
+    for (int index = 1; index <= cameraCount; index++) {
+      streams.add(new Directory.Entry(LIVE_ID + index, "camera-" + index, false, format));
+    }
+    Directory directory = new Directory(1, 2, 2000, streams);
 
-    assertThat(getZone().load().selectRendition(camera)).isEqualTo(expectedRendition);
+    assertThat(streams.subList(1, streams.size()))
+        .map(camera -> getZone().load().selectRendition(directory, camera))
+        .containsOnly(expectedRendition);
   }
 
   @Test
