@@ -4,10 +4,7 @@ import org.gareplay.protocol.airtime.AirtimePlan;
 
 /** What a zone's airtime carries before any overload. See journal/radio-controller.md. */
 final class AirtimeBudget {
-  /**
-   * Without spatial reuse, repair and the backlog after a fault take the rest. With it, the tower
-   * completes the weakest phones.
-   */
+  /** Without spatial reuse, repair and the backlog after a fault take the rest. */
   private static final double SHARED_MEDIUM_SHARE = 0.9;
 
   /** Within this playout delay, the queue of a large group of pictures drains at the full share. */
@@ -22,8 +19,11 @@ final class AirtimeBudget {
    */
   static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
 
-  /** Under spatial reuse even a small generation has many frames, and so needs less margin. */
-  private static final double REUSE_OVERHEAD_SHARE = 0.5;
+  /**
+   * Concurrent senders spread the deliveries widely, so the phones that the tower tops up lack only
+   * a little. The next one keeps this margin for a large group of pictures.
+   */
+  private static final double REUSE_SHARE = 0.95;
 
   private AirtimeBudget() {}
 
@@ -33,20 +33,19 @@ final class AirtimeBudget {
    */
   static double getGoodputKbps(
       Delivery delivery, double airtimeKbps, boolean spatialReuse, ZoneDemands demands) {
-    double budgetShare =
-        (spatialReuse ? 1 : SHARED_MEDIUM_SHARE)
-            - MAX_DELAY_RESERVE * Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
+    double reserveShare =
+        MAX_DELAY_RESERVE * Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
+    double reliableKbps = delivery.reliableShare() * airtimeKbps;
+    double recentKbps = delivery.recentShare() * reliableKbps;
+    double weakKbps = delivery.weakShare() * reliableKbps;
+    if (spatialReuse) {
+      return Math.max(1, Math.min(REUSE_SHARE * recentKbps, weakKbps) * (1 - reserveShare));
+    }
     double segmentRate =
         demands.streams().stream()
             .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
             .sum();
-    double overheadKbps =
-        (spatialReuse ? REUSE_OVERHEAD_SHARE : 1) * segmentRate * SEGMENT_OVERHEAD_KILOBITS;
-    double reliableKbps = delivery.reliableShare() * airtimeKbps;
-    return Math.max(
-        1,
-        Math.min(
-            delivery.recentShare() * reliableKbps,
-            budgetShare * delivery.weakShare() * reliableKbps - overheadKbps));
+    double meanKbps = (SHARED_MEDIUM_SHARE - reserveShare) * weakKbps;
+    return Math.max(1, Math.min(recentKbps, meanKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
   }
 }

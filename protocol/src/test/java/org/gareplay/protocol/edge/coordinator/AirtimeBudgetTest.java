@@ -19,7 +19,9 @@ class AirtimeBudgetTest {
     "0.25, false, 4, 200, 2000, 7618",
     "0.25, false, 4, 200, 3000, 7618",
     "0.25, false, 4, 200, 1000, 6418",
-    "0.25, true, 4, 200, 2000, 9309",
+    "0.25, true, 4, 200, 2000, 9500",
+    "0.27, true, 4, 200, 1000, 8800",
+    "0.27, false, 4, 200, 2000, 7618",
     "0.1, false, 4, 200, 2000, 4000"
   })
   void shouldDeductSegmentsAndShortDelayAndFollowLastSecond(
