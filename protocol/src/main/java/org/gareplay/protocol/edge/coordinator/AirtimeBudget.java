@@ -48,17 +48,4 @@ final class AirtimeBudget {
     double meanKbps = (SHARED_MEDIUM_SHARE - reserveShare) * weakKbps;
     return Math.max(1, Math.min(recentKbps, meanKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
   }
-
-  /**
-   * Returns how far the goodput may be raised while few phones need top-ups: halfway to the weakest
-   * quarter. Without spatial reuse, the turns overflow for all phones at once, and it may not.
-   */
-  static double getMaxTrim(Delivery delivery, boolean spatialReuse) {
-    return spatialReuse && delivery.measured()
-        ? Math.sqrt(
-            Math.max(
-                1,
-                delivery.quartileShare() / Math.max(delivery.recentShare(), delivery.weakShare())))
-        : 1;
-  }
 }

@@ -11,7 +11,6 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param capacityKbps the bitrate that all video together may take
  * @param fellAtUs when the capacity last fell
  * @param slowStartShare the part of the budget that the slow start has released
- * @param trim multiplies the predicted goodput, as far as loads near it have needed few top-ups
  * @param budgetShare the part of the zone's full airtime budget that needed frames may take
  * @param protection multiplies the redundancy, against bursts that the mean delivery hides
  * @param failureCount the recent failures that have lowered the capacity
@@ -20,14 +19,13 @@ public record RadioController(
     double capacityKbps,
     long fellAtUs,
     double slowStartShare,
-    double trim,
     double budgetShare,
     double protection,
     int failureCount,
     OverloadDetector overloads) {
   /** The slow start begins at half of the budget, which fits even if the goodput is misjudged. */
   static final RadioController INITIAL =
-      new RadioController(0, Times.NEVER_US, 0.5, 1, 1, 1, 0, OverloadDetector.INITIAL);
+      new RadioController(0, Times.NEVER_US, 0.5, 1, 1, 0, OverloadDetector.INITIAL);
 
   /** The slow start doubles the budget in this time, which is the span of a mean delivery. */
   private static final double SLOW_START_US = 4_000_000;
@@ -43,15 +41,6 @@ public record RadioController(
 
   /** A smaller fall is the noise of a quantile. */
   private static final double MIN_FALL_SHARE = 0.1;
-
-  /** The trim settles at this loss level, which leaves top-up slots for a large group or a goal. */
-  private static final double TARGET_LOSS_LEVEL = 0.2;
-
-  /** Top-ups follow a load after about 3 s, in which the trim then overshoots by under a tenth. */
-  private static final double TRIM_US = 10_000_000;
-
-  /** A load below this share of the capacity does not show whether more would fit. */
-  private static final double MIN_TESTED_SHARE = 0.85;
 
   /** The capacity falls to this share of a failed load, which selects the next rendition. */
   private static final double BACKOFF_FACTOR = 0.85;
@@ -87,19 +76,13 @@ public record RadioController(
    * One measurement of a zone.
    *
    * @param goodputKbps see {@link AirtimeBudget#getGoodputKbps}; measured or assumed
-   * @param maxTrim see {@link AirtimeBudget#getMaxTrim}
    * @param lossLevel see {@link Reception#getLossLevel}; NaN while phones cannot report it
    * @param loadKbps the bitrate that is being relayed
    * @param provisional whether the zone's first measurement is still due
    * @param quiet whether the cameras send so little that the load does not test the channel
    */
   record Observation(
-      double goodputKbps,
-      double maxTrim,
-      double lossLevel,
-      double loadKbps,
-      boolean provisional,
-      boolean quiet) {}
+      double goodputKbps, double lossLevel, double loadKbps, boolean provisional, boolean quiet) {}
 
   /** Returns the state after {@code observation}. The capacity falls at once, and rises slowly. */
   RadioController addObservation(long nowUs, long elapsedUs, Observation observation) {
@@ -115,13 +98,12 @@ public record RadioController(
       next =
           detector.failedAtUs() == nowUs
               ? backOff(detector, observation.goodputKbps)
-              : recover(nowUs, elapsedUs, detector, getNextTrim(nowUs, elapsedUs, observation));
+              : recover(nowUs, elapsedUs, detector);
     }
     double risingUs = observation.provisional ? 0 : elapsedUs;
     double startShare =
         Math.min(1, slowStartShare * Math.pow(2, observation.quiet ? 0 : risingUs / SLOW_START_US));
-    double targetKbps =
-        startShare * next.trim * next.budgetShare / next.protection * observation.goodputKbps;
+    double targetKbps = startShare * next.budgetShare / next.protection * observation.goodputKbps;
     boolean holding = nowUs - fellAtUs < HOLD_US;
     // Top-ups grow before a load fails, so from half of the tolerable level on nothing rises.
     double gain =
@@ -136,7 +118,6 @@ public record RadioController(
             : Math.min(targetKbps, capacityKbps + gain * (targetKbps - capacityKbps)),
         falling ? nowUs : fellAtUs,
         startShare,
-        next.trim,
         next.budgetShare,
         next.protection,
         next.failureCount,
@@ -157,28 +138,14 @@ public record RadioController(
         capacityKbps,
         fellAtUs,
         slowStartShare,
-        1,
         budgetShare * factor * nextProtection / protection,
         nextProtection,
         Math.min(MAX_FAILURE_COUNT, failureCount + (repeated ? 0 : 1)),
         detector);
   }
 
-  /** Integrates the distance to the target loss level. A failure suspends the trim. */
-  private double getNextTrim(long nowUs, long elapsedUs, Observation observation) {
-    double error = TARGET_LOSS_LEVEL - overloads.meanLossLevel();
-    boolean tested =
-        slowStartShare == 1
-            && !observation.quiet
-            && observation.loadKbps >= MIN_TESTED_SHARE * capacityKbps
-            && nowUs - overloads.failedAtUs() > FAILURE_MEMORY_US;
-    double step = (tested ? error : Math.min(0, error)) * elapsedUs / TRIM_US;
-    return Math.max(1, Math.min(observation.maxTrim, trim + step));
-  }
-
   /** Retraces the steps of {@link #backOff}. */
-  private RadioController recover(
-      long nowUs, long elapsedUs, OverloadDetector detector, double nextTrim) {
+  private RadioController recover(long nowUs, long elapsedUs, OverloadDetector detector) {
     long ageUs = nowUs - detector.failedAtUs();
     double recoveryUs = Math.max(1, failureCount) * RECOVERY_US;
     double share =
@@ -188,7 +155,6 @@ public record RadioController(
         capacityKbps,
         fellAtUs,
         slowStartShare,
-        nextTrim,
         share * nextProtection,
         nextProtection,
         ageUs > FAILURE_MEMORY_US ? 0 : failureCount,
@@ -222,7 +188,6 @@ public record RadioController(
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
-        reader.readFloat32(),
         reader.readUint8(),
         OverloadDetector.readFrom(reader));
   }
@@ -233,7 +198,6 @@ public record RadioController(
             .writeFloat32(capacityKbps)
             .writeInt64(fellAtUs)
             .writeFloat32(slowStartShare)
-            .writeFloat32(trim)
             .writeFloat32(budgetShare)
             .writeFloat32(protection)
             .writeInt8(failureCount));

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -24,8 +21,6 @@ class RadioControllerTest {
   private long nowUs = 1000 * SECOND_US;
   private boolean provisional;
   private boolean quiet;
-  private double maxTrim = 1;
-  private double loadShare = 1;
 
   @Test
   void shouldStartAtHalfAndReachGoodputWithinFiveSeconds() {
@@ -77,40 +72,6 @@ class RadioControllerTest {
     runFor(4, GOODPUT_KBPS / 2, 0);
 
     assertThat(runFor(2, GOODPUT_KBPS / 2, FAILING_LOSS_LEVEL)).isEqualTo(GOODPUT_KBPS / 2);
-  }
-
-  /** The loss level grows tenfold with each 15 % of load, as the top-ups of a bowl do. */
-  @ParameterizedTest
-  @ValueSource(doubles = {1, 1.07, 1.15})
-  void shouldSettleWithinTenSecondsAtLoadThatNeedsTolerableTopUps(double bestShare) {
-    maxTrim = 1.2;
-    List<Double> capacitiesKbps = new ArrayList<>(Collections.nCopies(15, 0.0));
-    for (int step = 0; step < 600; step++) {
-      // Phones report on the load of 3 s ago.
-      double loadRatio = capacitiesKbps.get(step) / (bestShare * GOODPUT_KBPS);
-      capacitiesKbps.add(runFor(0.2, GOODPUT_KBPS, 0.2 * Math.pow(10, (loadRatio - 1) / 0.15)));
-    }
-
-    assertThat(capacitiesKbps.subList(15 + 50, capacitiesKbps.size()))
-        .allSatisfy(kbps -> assertThat(kbps / GOODPUT_KBPS).isCloseTo(bestShare, within(0.1)));
-    assertThat(controller.capacityKbps() / GOODPUT_KBPS).isCloseTo(bestShare, within(0.02));
-  }
-
-  @Test
-  void shouldNotExceedGoodputWhileLoadIsFarBelowIt() {
-    maxTrim = 1.2;
-    loadShare = 0.8;
-
-    assertThat(runFor(60, GOODPUT_KBPS, 0)).isCloseTo(GOODPUT_KBPS, within(1.0));
-  }
-
-  @Test
-  void shouldNotExceedGoodputAgainSoonAfterFailure() {
-    maxTrim = 1.2;
-    assertThat(runFor(30, GOODPUT_KBPS, 0)).isCloseTo(1.2 * GOODPUT_KBPS, within(10.0));
-    runFor(2, GOODPUT_KBPS, FAILING_LOSS_LEVEL);
-
-    assertThat(runFor(50, GOODPUT_KBPS, 0)).isCloseTo(GOODPUT_KBPS, within(10.0));
   }
 
   @Test
@@ -173,12 +134,7 @@ class RadioControllerTest {
               nowUs,
               STEP_US,
               new RadioController.Observation(
-                  goodputKbps,
-                  maxTrim,
-                  lossLevel,
-                  loadShare * controller.capacityKbps(),
-                  provisional,
-                  quiet));
+                  goodputKbps, lossLevel, controller.capacityKbps(), provisional, quiet));
       controller =
           RadioController.readFrom(new WireReader(next.writeTo(new WireWriter()).toByteArray()));
     }
