@@ -36,6 +36,8 @@ public final class Coordinator {
 
   private static final int REPORT_TYPE = 1;
   private static final int SCHEDULE_TYPE = 2;
+  private static final int UPDATE_TYPE = 6;
+  private static final int REQUEST_TYPE = 7;
 
   private record Reports(long receivedAtUs, List<BlockReport> blocks) {}
 
@@ -103,6 +105,10 @@ public final class Coordinator {
       reportsByEdgeId.put(reader.readInt32(), new Reports(nowUs, readReports(reader)));
     } else if (typeCode == SCHEDULE_TYPE) {
       onSchedule(nowUs, VenueSchedule.readFrom(reader));
+    } else if (typeCode == UPDATE_TYPE) {
+      onUpdate(nowUs, ScheduleUpdate.readFrom(reader));
+    } else if (typeCode == REQUEST_TYPE) {
+      onRequest(reader.readInt32("edge", 0, Integer.MAX_VALUE));
     } else {
       throw new UnknownTypeException("edge message", typeCode);
     }
@@ -131,14 +137,46 @@ public final class Coordinator {
               + " once");
     }
     if (received.coordinatorId() == edgeId) {
-      connectedSinceUs = nowUs - echoedAtUs > 2 * INTERVAL_US ? nowUs : connectedSinceUs;
-      echoedAtUs = nowUs;
+      onEcho(nowUs);
     } else if (schedule == null || received.supersedes(schedule)) {
-      planner = null;
-      planSuperseded = true;
+      yieldRole(nowUs);
       setSchedule(received);
-      takeoverAtUs = nowUs + TIMEOUT_US + edgeId * TAKEOVER_STEP_US;
     }
+  }
+
+  /** Applies {@code update}, or asks for the whole schedule if this edge lacks its base. */
+  private void onUpdate(long nowUs, ScheduleUpdate update) {
+    VenueSchedule changes = update.changes();
+    if (changes.coordinatorId() == edgeId) {
+      onEcho(nowUs);
+    } else if (schedule == null || changes.supersedes(schedule)) {
+      yieldRole(nowUs);
+      VenueSchedule whole = update.applyTo(schedule);
+      if (whole != null) {
+        setSchedule(whole);
+      } else {
+        host.sendToEdges(
+            changes.coordinatorId(),
+            new WireWriter().writeInt8(REQUEST_TYPE).writeInt32(edgeId).toByteArray());
+      }
+    }
+  }
+
+  private void onRequest(int requesterId) {
+    if (schedule != null) {
+      host.sendToEdges(requesterId, encodeSchedule(schedule));
+    }
+  }
+
+  private void onEcho(long nowUs) {
+    connectedSinceUs = nowUs - echoedAtUs > 2 * INTERVAL_US ? nowUs : connectedSinceUs;
+    echoedAtUs = nowUs;
+  }
+
+  private void yieldRole(long nowUs) {
+    planner = null;
+    planSuperseded = true;
+    takeoverAtUs = nowUs + TIMEOUT_US + edgeId * TAKEOVER_STEP_US;
   }
 
   private void setSchedule(VenueSchedule update) {
@@ -257,8 +295,16 @@ public final class Coordinator {
   }
 
   private void sendSchedule(VenueSchedule next) {
+    ScheduleUpdate update = schedule == null ? null : ScheduleUpdate.createUpdate(schedule, next);
     setSchedule(next);
     host.sendToEdges(
-        EdgeHost.ALL_EDGES, next.writeTo(new WireWriter().writeInt8(SCHEDULE_TYPE)).toByteArray());
+        EdgeHost.ALL_EDGES,
+        update == null
+            ? encodeSchedule(next)
+            : update.writeTo(new WireWriter().writeInt8(UPDATE_TYPE)).toByteArray());
+  }
+
+  static byte[] encodeSchedule(VenueSchedule whole) {
+    return whole.writeTo(new WireWriter().writeInt8(SCHEDULE_TYPE)).toByteArray();
   }
 }

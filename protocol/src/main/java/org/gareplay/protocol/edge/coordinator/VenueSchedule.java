@@ -32,6 +32,10 @@ public record VenueSchedule(
         .writeList(zones, (out, zone) -> zone.writeTo(out));
   }
 
+  VenueSchedule withZones(List<ZoneSchedule> newZones) {
+    return new VenueSchedule(version, coordinatorId, decidedAtUs, radioHash, newZones);
+  }
+
   boolean supersedes(VenueSchedule other) {
     return version > other.version
         || (version == other.version && coordinatorId <= other.coordinatorId);

@@ -48,6 +48,11 @@ public record ZoneSchedule(
     return (double) block.slots.size() / plan.slotCount();
   }
 
+  ZoneSchedule withBlocks(List<Block> newBlocks) {
+    return new ZoneSchedule(
+        plan, measuredFromUs, probeInterval, newBlocks, delivery, controller, load);
+  }
+
   public boolean containsBlock(int blockId) {
     return blocks.stream().anyMatch(block -> block.id == blockId);
   }
