@@ -89,7 +89,7 @@ Intra refresh was not built: switches, replays and the key layer all need whole 
 ## The ladder
 
 Eight renditions from 4 to 0.4 Mbit/s cannot have steps under 28 %. The new ones, 1.2 and 0.6, split the two steps of 50 %, and the old six stay, so that no zone gets less than before.
-For a capacity that is uniform in its logarithm, a zone loses 15 % on average instead of 22, and at worst 33 instead of 50. The origin stores and sends 14.2 Mbit/s per camera instead of 12.4.
+For a capacity that is uniform in its logarithm, a zone loses 15 % on average instead of 23, and at worst 33 instead of 50. The origin stores and sends 14.2 Mbit/s per camera instead of 12.4.
 
 ## Choosing the presets
 

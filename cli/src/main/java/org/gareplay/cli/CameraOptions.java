@@ -46,7 +46,7 @@ final class CameraOptions {
   @Option(
       names = "--multicast",
       description =
-          "Join the group of INPUT, udp://GROUP:PORT or rtp://GROUP:PORT. Any host on that network"
+          "Join the group of INPUT and of a backup, udp://GROUP:PORT or rtp://GROUP:PORT. Any host on that network"
               + " can send to it.")
   private boolean multicast;
 
@@ -180,7 +180,14 @@ final class CameraOptions {
       boolean file = new File(backup).isFile();
       inputs.add(
           new CameraInput(
-              backup, null, /* loop= */ file, false, null, AudioChannels.AUTOMATIC, timeout));
+              backup,
+              null,
+              /* loop= */ file,
+              false,
+              null,
+              AudioChannels.AUTOMATIC,
+              timeout,
+              multicast && CameraInput.isMulticastGroup(backup)));
     }
     VideoFormat format = new VideoFormat(width, height, stream, maxFramesPerSecond);
     return addBackups(

@@ -105,7 +105,7 @@ public record CameraInput(
     if (listen && (url == null || !LISTENER_SCHEMES.contains(url.getScheme()))) {
       throw new InvalidVideoException("--listen needs an rtmp://, srt:// or tcp:// URL");
     }
-    if (multicast && (url == null || !isMulticastGroup(url))) {
+    if (multicast && !isMulticastGroup(location)) {
       throw new InvalidVideoException(
           "--multicast needs a udp:// or rtp:// URL with a multicast address");
     }
@@ -163,8 +163,9 @@ public record CameraInput(
         .withDecoderOptions(loop && seekable ? List.of(Input.LOOP_OPTION, "-1") : List.of());
   }
 
-  private static boolean isMulticastGroup(InputUrl url) {
-    return DATAGRAM_SCHEMES.contains(url.getScheme()) && url.isMulticast();
+  public static boolean isMulticastGroup(String location) {
+    InputUrl url = InputUrl.parseUrl(location);
+    return url != null && DATAGRAM_SCHEMES.contains(url.getScheme()) && url.isMulticast();
   }
 
   private static boolean isNamedPipe(File file) throws IOException {
@@ -267,7 +268,7 @@ public record CameraInput(
     } else {
       authenticated = false;
       remedy =
-          isMulticastGroup(url)
+          isMulticastGroup(location)
               ? "give --multicast if only trusted hosts are on that network"
               : "listen for RTMP with a stream key, or for SRT with a passphrase";
     }
