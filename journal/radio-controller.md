@@ -35,7 +35,7 @@ That is six symbols a segment, 346 kbit/s a camera: nearly its lowest rendition.
 | 96 % where feedback is closed (the commit that added `AirtimeBudget`) | 6 to 19 % on four venues, 2 % on `cameras-stand.json` | 0.999 to 0.975 with faults at the peak; the stand's p99 wait 676 to 924 ms | No |
 | Up to 12 points less at playout delays from 2 down to 1 s | Motion 0.9981 to 0.9992 on three such venues | 5 % of their bitrate | Yes. A change of the tower's supply lies between these two runs, so the gain is not its alone. |
 
-Under spatial reuse half of that overhead is enough, and kept. `goal-bowl.json` with 2,840 phones and no clips went from 1.25 to 1.75 Mbit/s at a motion share of 1, and its p99 wait from 645 to 1,127 ms.
+Under spatial reuse half of that overhead was enough, and it has since been [removed](reuse-capacity.md). `goal-bowl.json` with 2,840 phones and no clips went from 1.25 to 1.75 Mbit/s at a motion share of 1, and its p99 wait from 645 to 1,127 ms.
 With its clips and faults it plays 1.61 Mbit/s at 0.9998, against a target of 2.2. Its weakest phones receive only 10 % of the frames, probably because seven phones a block leave no choice of heads. The full crowd was not run.
 In that run 20 failovers exceeded 1 s, up to 4.1 s; there is no earlier run to compare with.
 
