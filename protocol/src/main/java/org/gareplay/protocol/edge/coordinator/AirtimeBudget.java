@@ -4,7 +4,7 @@ import org.gareplay.protocol.airtime.AirtimePlan;
 
 /** What a zone's airtime carries before any overload. See journal/radio-controller.md. */
 final class AirtimeBudget {
-  /** Without spatial reuse, repair and the backlog after a fault take the rest. */
+  /** Without spatial reuse, the backlog after a key frame or a fault takes the rest. */
   private static final double SHARED_MEDIUM_SHARE = 0.9;
 
   /** Within this playout delay, the queue of a large group of pictures drains at the full share. */
@@ -14,10 +14,11 @@ final class AirtimeBudget {
   private static final double MAX_DELAY_RESERVE = 0.24;
 
   /**
-   * Whatever its size, a segment costs about six symbols more: the copies of its records, and the
-   * padding and margins of two generations. This is fitted to the loads at which stands fail.
+   * Whatever its size, a segment costs about four symbols more: half a symbol of padding in each of
+   * two generations, one of surplus on the key layer, and two against the variation of loss over a
+   * few frames. Records are measured instead. See journal/full-frames.md.
    */
-  static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
+  static final double SEGMENT_OVERHEAD_KILOBITS = 4 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
 
   /**
    * Concurrent senders spread the deliveries widely, so the phones that the tower tops up lack only
@@ -33,8 +34,8 @@ final class AirtimeBudget {
    */
   static double getGoodputKbps(
       Delivery delivery, double airtimeKbps, boolean spatialReuse, ZoneDemands demands) {
-    double reserveShare =
-        MAX_DELAY_RESERVE * Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
+    double delayShortfall = Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
+    double reserveShare = MAX_DELAY_RESERVE * delayShortfall;
     double reliableKbps = delivery.reliableShare() * airtimeKbps;
     double recentKbps = delivery.recentShare() * reliableKbps;
     double weakKbps = delivery.weakShare() * reliableKbps;
@@ -46,6 +47,8 @@ final class AirtimeBudget {
             .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
             .sum();
     double meanKbps = (SHARED_MEDIUM_SHARE - reserveShare) * weakKbps;
-    return Math.max(1, Math.min(recentKbps, meanKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
+    // A short delay shortens the windows, over which loss averages out.
+    double overheadKbps = (1 + delayShortfall) * segmentRate * SEGMENT_OVERHEAD_KILOBITS;
+    return Math.max(1, Math.min(recentKbps, meanKbps - overheadKbps));
   }
 }

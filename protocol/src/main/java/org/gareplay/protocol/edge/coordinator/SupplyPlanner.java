@@ -100,9 +100,10 @@ final class SupplyPlanner {
     boolean overloaded =
         Allocation.isAnyShed(zone.load().allocations())
             || load.redundancy * zone.delivery().quartileShare() < 1;
-    // Heads that miss each other's repair repeat it, so windows and top-ups serve the tail for
-    // less.
-    boolean toppedUp = !failing && (zone.hasSpatialReuse() || (!shared && !overloaded));
+    // Repair serves one generation, displaces window frames that serve all, and is repeated by
+    // heads
+    // that miss it. On a full channel, windows and top-ups serve the tail for less.
+    boolean toppedUp = !failing && (zone.hasSpatialReuse() || !overloaded);
     int percent =
         Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, 10 * (int) (10 * spareShare * spareShare));
     return failing && load.neededShare < MAX_MEMBER_NEEDED_SHARE

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.testing.TestMaps;
@@ -409,6 +410,18 @@ class RateControlTest {
     venue.setDelivery(0.9);
     venue.runFor(SECOND_US);
     assertThat(getZone().load().spare().contentionPercent()).isGreaterThan(10);
+  }
+
+  @Test
+  void shouldCloseContentionOnFullChannelWhoseSendersHearEachOther() {
+    SyntheticVenue stand = new SyntheticVenue(TestMaps.createGrid(BLOCK_COUNT, 5, 7));
+    stand.radio = new RadioProfile(20, Rate.MBPS_6, 15);
+    stand.setDelivery(0.8);
+    stand.runFor(SETTLED_US);
+
+    ZoneSchedule zone = stand.getSchedule().getZone(0);
+    assertThat(zone.delivery().medianShare()).isGreaterThan(0.7);
+    assertThat(zone.load().spare().contentionPercent()).isZero();
   }
 
   @ParameterizedTest
