@@ -4,7 +4,7 @@
 
 Every figure for a whole crowd came from virtual time, where a server's work takes no time. The targets for real processes are
 100,000 sessions with a p99 of 20 ms from the origin to a block's first stripe on 24 cores, no block without stripes for 1 s and one
-move per phone and fault, and 40,000 cuts in 5 s. **Servers and generator fit on 32 cores up to about 40,000 sessions; [the last section](#on-32-idle-cores) has those runs.**
+move per phone and fault, and 40,000 cuts in 5 s. **Servers and generator fit on 32 cores up to about 40,000 sessions; [this section](#on-32-idle-cores) has those runs.**
 
 ## The generator
 
@@ -14,9 +14,8 @@ of up to 8,000 phones. The audience is 70, 15, 10 and 5 % per camera.
 - **Light phones.** A whole `Phone` needs a radio and decodes video, and the client's link has two threads per connection. A light phone
   has the production `EdgeSelector` and messages. Its status, heartbeat and delivery reports and its connection's backoff copy the production
   intervals, and must follow when those change. One object per block replaces the radio. There are no deputies, top-ups or replays.
-- **One history.** Workers write events with wall-clock times to their standard output, and `HistoryChecker` derives every figure but CPU time from them.
-  It holds enrolments, moves, first stripes, manifests, cuts and acknowledgements, but not single heartbeats. Only `Deployment` knows the hosts;
-  several hosts need a remote command there, and synchronised clocks.
+- **One history.** Workers write events with wall-clock times to files, and `HistoryChecker` derives every figure from them.
+  It holds enrolments, moves, first stripes, manifests, cuts and acknowledgements, but not single heartbeats. [Several hosts](crowd-on-several-hosts.md) use the same commands.
 - **Verification.** A head gets a part of each generation, so a worker pools its heads' symbols, decodes against the signed hash, and encodes
   every symbol again. Manifests must have a camera's hash, and every acknowledged segment is downloaded at the end.
 - **Partitions on loopback.** Each server runs in its own group. One nftables rule collects that group's flows, and others drop them on input.
@@ -146,8 +145,41 @@ Most of the enrolment's CPU time is compilation in 14 or more cold processes, wh
 
 An edge's faults move about as many phones as it has, but a few move up to three times. The moves after the leader was cut off were not traced; edges that become fresh at different times would cause them.
 
+## The delay of the first stripe
+
+Three alternating runs of `benchmarks/run crowd 40000` for each commit, on an otherwise idle 32-vCPU AMD EPYC virtual machine. The first run of 98d618df had 65 s of steal.
+
+| | 98d618df | 058bcb16 |
+|---|---|---|
+| First stripe p50, ms | 31.5, 10.6, 8.9 | 6.75, 6.75, 6.5 |
+| p99, ms | 55.6, 23.8, 20.8 | 20.5, 20.5, 26.0 |
+| p99 without optional stripes | Not recorded | 19.25, 19.75, 17.75 |
+| Cores of the servers | 13.3, 11.8, 11.1 | 12.2, 11.9, 11.0 |
+| Cores of the generator | 8.3, 7.1, 7.0 | 7.9, 7.8, 7.0 |
+| Enrolment, s; moves in it | 31, 24, 22; 10,636 to 28,988 | 26, 24, 19; 9,426 to 18,872 |
+
+**The p99 still misses 20 ms, and the CPU time did not fall.** The new build measured from 60 s after the start, and the old one from 52 to 61 s. A fourth run of the new one, before its rush, had a p99 of 46 ms.
+
+- The leader queued a generation for its I/O threads, but woke them only after it had encrypted and replicated all six renditions. It now wakes them at once. This is the only change on that path, and so the likely cause of the lower p50.
+- Turning off Netty's leak sampling, and one TLS record per event of a light phone, gained nothing that these runs can show.
+- Two more tries, each on one of two equally loaded edges with 1,500 phones, in cores: writes that wait for the poll's interval 0.511 against 0.507, and Netty's pooled allocator 0.524 against 0.539. Neither was kept.
+- With 8,000 phones the p99 was 75 ms at a p90 of 12, in every second. I first suspected pauses. The tail ends at one segment's duration, which fits optional symbols: an edge holds them back for free turns, under the newest generation's name. The report now also prints the p99 without them.
+
+A profile of an edge with 4,000 phones, in thousandths of a core, of 819 in all:
+
+| Part | Time | Of that |
+|---|---|---|
+| I/O threads: writing | 260 | Window symbols 96, the system call 89, TLS 44 |
+| I/O threads: reading and polling | 184 | TLS 36, the system call 27, polling 30, sleeping 28 |
+| State machine | 238 | Phones' messages 62, heads 40, striping 36, delivery samples 23 |
+| Compiler and collector | 86 | |
+
+System calls and the cipher are 185, and the symbols 96, so the roofline for these messages is a third of the time. No other part exceeds a tenth.
+A session cost 200 us/s in that run, and 275 with 40,000 phones. The difference was not traced.
+
 ## Next steps
 
 1. Fewer messages. Heads' heartbeats with their answers are a third of all system calls, and members' delivery reports a twelfth. Neither was batched: both intervals belong to the failover and the rate control.
 2. Encode a tick's window symbols together. `Encoder.writePayloads` shares its tables between rows, but needs the symbols of several clusters.
-3. Run 100,000 sessions with the generator on a second machine. Only `Deployment` knows the hosts.
+3. A redirected phone can find its old connection in TCP's retransmission backoff after a partition, leave after 230 ms, and return: 2 of 1,000 moved three times. Off duty, it could wait as it does for a handshake.
+4. With too few cores the enrolment does not degrade, but collapses: a run of 40,000 with 1,078 s of steal never enrolled all, and had gaps of 24 s.

@@ -46,7 +46,8 @@ and 2.5 s to replay it while the JIT compiles: 4.5 to 4.7 s, with 284 MiB of hea
 All three on 4 shared cores took 15 s.
 
 The misses were not traced. By reading, an outage of over 6.4 s fills each publisher's window of 32 segments, so `CommitScheduler` finds the top streams delayed, and the others then share one segment in flight although the disks are idle.
-Letting that limit grow with each quick commit is the next step.
+In virtual time, 15 streams with a backlog of 8 s and 0.4 s of slow syncs took 9.2 s to catch up. The limit now doubles with each round of commits that take under 100 ms, and they take 0.5 s.
+**The benchmark has not run since.**
 
 With blocks of 2 to 21 entries, 600 seeds of the fault campaign and 200 of the linearizability test pass. A directory of 3.5 million files was not tried on a disk's file system, nor was a backup or the rebuild of an empty replica at that size.
 

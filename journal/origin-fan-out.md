@@ -44,7 +44,10 @@ I expected 200 edges to cost five times the 40. Counting messages by type showed
 3. Edges' messages were handled 128 per turn of the loop, and a turn with 16 publishers' backlog is long. Late heartbeats moved the edges to the followers' relay, which doubled them.
 
 In the last run, the generator's collector took 6 cores on a heap of 8 GB, and edges fetched 860 segments a second. Stalled edges move to a relay and miss pushes, so the generator may be part of the miss.
-Its heap is now 24 GB; that has not been run, nor has any size between 40 and 200 edges on idle cores. If the leader is still late then, hashing, signing and replication must leave its thread.
+Each light edge kept up to 96 MB of video, so they now share one copy. The leader also reads 128 KiB of each publisher per poll instead of 1 MiB, which bounds a turn of its loop.
+
+One run with both changes, on 32 idle cores: 4.05 Gbit/s, 3.75 cores of replicas, and all 80,000 segments pushed, none fetched. From capture to edge, the p50 was 17 ms and **the p99 2.9 s, so the target is still missed**.
+The publication lag had the same tail, so it arises before the fan-out: in a stall of the shared disk, or in the lower ranks' backlog from the start. That was not traced, and the two changes were not timed separately.
 
 The first budget counted all broadcasts, so the plans of pushed replays could have displaced the schedule. It now counts only those that follow another edge's.
 

@@ -19,7 +19,7 @@ public final class CrowdBenchmark {
   private static final String HISTORY_DIRECTORY = "histories";
 
   /** The generators load their classes, and the cameras get their streams. */
-  private static final int START_DELAY_S = 10;
+  private static final int START_DELAY_S = 15;
 
   private static final int STEADY_END_S = CrowdReport.MAX_ENROLMENT_S + 21;
   private static final int RUSH_S = 5 + HttpCut.TIMEOUT_S;
