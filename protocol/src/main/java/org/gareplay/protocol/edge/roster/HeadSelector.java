@@ -116,7 +116,8 @@ final class HeadSelector {
 
   private boolean canAddHead(Session session) {
     return !isDispensable(session)
-        && (Head.isAnySupplied(roster.heads) || downloaders.canAdmitFirstHead(session.phoneId));
+        && (Head.isAnySupplied(roster.heads)
+            || downloaders.canAdmit(session.phoneId, DownloaderBudget.Priority.FIRST_HEAD));
   }
 
   /** Returns whether no head is better than this one. One false report cannot displace all. */
@@ -209,10 +210,12 @@ final class HeadSelector {
     // Weak heads cause the top-ups that take those slots, so a clear gain may use the margin too.
     return advantage > (isBusy(nowUs) ? 1 : 3)
         && (head.session.isDisplaced()
-            ? downloaders.canAdmitWithMargin(phoneId)
-            : (advantage > 2
-                    ? downloaders.canAdmitWithMargin(phoneId)
-                    : downloaders.canAdmitOptional(phoneId))
+            ? downloaders.canAdmit(phoneId, DownloaderBudget.Priority.RELAY)
+            : downloaders.canAdmit(
+                    phoneId,
+                    advantage > 2
+                        ? DownloaderBudget.Priority.RELAY
+                        : DownloaderBudget.Priority.OPTIONAL)
                 && standby.getReceivingAtUs() > standby.getDutySinceUs()
                 && standby.isReady());
   }
