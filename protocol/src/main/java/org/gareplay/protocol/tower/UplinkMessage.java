@@ -1,6 +1,7 @@
 package org.gareplay.protocol.tower;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -42,6 +43,7 @@ public sealed interface UplinkMessage {
       case SymbolRequest.TYPE_CODE ->
           new SymbolRequest(
               SegmentId.readFrom(reader),
+              reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom),
               reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom),
               reader.readBoolean(),
               reader.readBoolean());
@@ -608,11 +610,20 @@ public sealed interface UplinkMessage {
   /**
    * Asks for a direct download, which the edge admits from its budget or ignores.
    *
+   * @param segment the newest one; a top-up may also name generations of earlier segments
+   * @param deficits what decodes together with the window symbols that the phone holds
+   * @param ownDeficits what each lacks by itself, for an edge that cannot send all of {@code
+   *     deficits}
    * @param early whether it only shortens the wait, so that a later request would still be in time
    * @param forClip whether a camera's saved segment is for a cut, and so has no claim to the slots
    *     and bytes of recovery
    */
-  record SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early, boolean forClip)
+  record SymbolRequest(
+      SegmentId segment,
+      List<Deficit> deficits,
+      List<Deficit> ownDeficits,
+      boolean early,
+      boolean forClip)
       implements UplinkMessage {
     /** The most that an edge sends of a dependent layer: one generation of the largest size. */
     public static final int MAX_LAYER_BYTES =
@@ -625,7 +636,7 @@ public sealed interface UplinkMessage {
     }
 
     public SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early) {
-      this(segment, deficits, early, false);
+      this(segment, deficits, Collections.emptyList(), early, false);
     }
 
     @Override
@@ -633,6 +644,7 @@ public sealed interface UplinkMessage {
       return segment
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(deficits, (out, deficit) -> deficit.writeTo(out))
+          .writeList(ownDeficits, (out, deficit) -> deficit.writeTo(out))
           .writeBoolean(early)
           .writeBoolean(forClip)
           .toByteArray();

@@ -128,6 +128,50 @@ class TopUpTest {
   }
 
   @Test
+  void shouldCountWindowSymbolsForAKeyLayer() {
+    phone.uplinkFilter = TopUpTest::emptyEarlyRequest;
+    startHead();
+    TestSegment segment = publishSegment();
+    phone.receiveRecord(segment.record());
+    segment.encodeSymbols(0, 6).forEach(phone::receiveFromHead);
+    segment.encodeSymbols(1, 0).forEach(phone::receiveFromHead);
+    TestWindows.encodeSymbols(List.of(segment), 4, new SplittableRandom(1))
+        .forEach(phone::receiveFromHead);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+    assertThat(listRequestedCounts()).containsExactly(2);
+  }
+
+  /** The next group has only window symbols in place of 20 of its own, which span a missed one. */
+  @Test
+  void shouldCompleteAMissedSegmentIfThatFreesWindowSymbols() {
+    network.origin.format = new StreamFormat(SEGMENT_MS, GROUP_LENGTH * SEGMENT_MS, List.of(4000));
+    network.origin.publishDirectory(false);
+    phone.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.SymbolRequest request
+                ? new UplinkMessage.SymbolRequest(request.segment(), List.of())
+                : message;
+    startHead();
+    for (int count = 1; count < GROUP_LENGTH; count++) {
+      receiveSegment(0);
+    }
+    TestSegment missed = receiveSegment(3);
+    network.runFor(400_000);
+    List<TestSegment> window = List.of(missed, receiveSegment(20));
+    TestWindows.encodeSymbols(window, 20, new SplittableRandom(1)).forEach(phone::receiveFromHead);
+    network.runFor(1_450_000);
+    assertThat(phone.listOutcomes()).endsWith(Outcome.KEY_ONLY);
+    int requestCount = listRequestedCounts().size();
+    phone.uplinkFilter = message -> message;
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).endsWith(Outcome.KEY_ONLY, Outcome.FULL);
+    assertThat(listRequestedCounts().stream().skip(requestCount)).containsExactly(3);
+  }
+
+  @Test
   void shouldPlayHalfAPlayoutDelayEarlyIfTheEdgeGrantsIt() {
     startHead();
     receiveSegment(3);

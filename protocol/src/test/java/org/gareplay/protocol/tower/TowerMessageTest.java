@@ -60,8 +60,9 @@ class TowerMessageTest {
             new UplinkMessage.RecordRequest(RecordKey.forManifest(SEGMENT)),
             "04 01 0000004d00000005"),
         arguments(
-            new UplinkMessage.SymbolRequest(SEGMENT, List.of(new Deficit(9, 3))),
-            "05 0000004d 00000005 0001 0000000000000009 0003 00 00"),
+            new UplinkMessage.SymbolRequest(
+                SEGMENT, List.of(new Deficit(9, 3)), List.of(new Deficit(9, 7)), false, true),
+            "05 0000004d 00000005 0001 0000000000000009 0003 0001 0000000000000009 0007 00 01"),
         arguments(new UplinkMessage.ClipInterest(33, 10, 35, true), "3c 00000021 000a 0023 01"),
         arguments(
             new UplinkMessage.StripeRequest(

@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge.schedule;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -34,6 +35,11 @@ final class HeadLink {
   private List<Turn> turns = Collections.emptyList();
   private long turnsFreeAtUs = Times.NEVER_US;
   private long downlinkFreeAtUs = Times.NEVER_US;
+
+  /** How long the turns take to carry the optional symbols that count until the given time. */
+  private long optionalDelayUs;
+
+  private long optionalUntilUs = Times.NEVER_US;
 
   /** Starts with what a new head may recode by itself, or have from its previous edge. */
   private long unreportedQuota = GenerationInfo.MAX_SYMBOL_COUNT;
@@ -145,8 +151,18 @@ final class HeadLink {
     unreportedQuota += frameCount;
   }
 
-  long getTurnsFreeAtUs() {
-    return turnsFreeAtUs;
+  /** Returns when a further optional frame could be on the air, if no needed one overtakes it. */
+  long getOptionalStartUs(long nowUs) {
+    return getStartUs(nowUs, 0, 0) + (nowUs < optionalUntilUs ? optionalDelayUs : 0);
+  }
+
+  /** Notes optional symbols, so that those of the other streams go to other heads. */
+  void bookOptionalSymbols(long nowUs, long airtimeUs) {
+    if (nowUs >= optionalUntilUs) {
+      optionalUntilUs = nowUs + 1000L * StreamFormat.MIN_SEGMENT_MS;
+      optionalDelayUs = 0;
+    }
+    optionalDelayUs += (long) (airtimeUs / getRoundShare());
   }
 
   /**

@@ -146,16 +146,28 @@ final class LiveSupply {
    */
   UplinkMessage.SymbolRequest removeShedLayers(long nowUs, UplinkMessage.SymbolRequest request) {
     SegmentId segment = request.segment();
-    if (!catalogue.isLive(nowUs, segment) || !isChosen(segment) || isWhole(segment)) {
+    if (!catalogue.isLive(nowUs, segment)) {
       return request;
     }
-    List<Deficit> deficits = new ArrayList<>(request.deficits());
-    deficits.removeIf(
+    return new UplinkMessage.SymbolRequest(
+        segment,
+        removeShedLayers(nowUs, segment, request.deficits()),
+        removeShedLayers(nowUs, segment, request.ownDeficits()),
+        request.early(),
+        request.forClip());
+  }
+
+  private List<Deficit> removeShedLayers(long nowUs, SegmentId segment, List<Deficit> deficits) {
+    List<Deficit> relayed = new ArrayList<>(deficits);
+    relayed.removeIf(
         deficit -> {
           ContentCatalogue.Entry entry =
               catalogue.loadGeneration(nowUs, segment, deficit.generationId());
-          return entry == null || !entry.info.keyLayer();
+          return entry != null
+              && !entry.info.keyLayer()
+              && isChosen(entry.info.segment())
+              && !isWhole(entry.info.segment());
         });
-    return new UplinkMessage.SymbolRequest(segment, deficits, request.early(), request.forClip());
+    return relayed;
   }
 }

@@ -26,7 +26,7 @@ final class Fallback {
   /** What the radio is expected to bring of a segment. */
   enum Outlook {
     GOOD,
-    /** The edge is asked early enough for a retry. */
+    /** The edge is asked early enough for a retry, unless windows repair meanwhile. */
     DOUBTFUL,
     /** The same, and a late record earns the radio no further time. */
     UNLIKELY
@@ -54,10 +54,13 @@ final class Fallback {
     double cautiousCost = format.getSegmentsPerGop() > 1 ? MAX_CAUTIOUS_COST : 1;
     double cost = isCautious() ? cautiousCost : MAX_TOP_UP_COST;
     List<Integer> kbps = format.renditionKbps();
+    // Later windows bring much of a key frame, so the deficit overstates what a top-up must.
+    double missingShare =
+        1 - Math.max(segment.getHeldShare(), reliesOnWindows() ? heads.getFrameRatio() : 0);
     boolean expensive =
-        !segment.isMostlyHeld()
-            || (double) segment.getDeficit() * kbps.get(segment.id.rendition())
-                > cost * segment.getSymbolCount() * kbps.get(lowest.rendition());
+        missingShare > 0.5
+            || missingShare * kbps.get(segment.id.rendition())
+                > cost * kbps.get(lowest.rendition());
     // The lowest rendition makes the whole group depend on downloader slots, so members get a step.
     if (expensive
         && (!(heads.isAudible() || heads.isRelayed())
@@ -66,6 +69,13 @@ final class Fallback {
     } else if (lowest.equals(first) && !lowest.equals(segment.id)) {
       first = null;
     }
+  }
+
+  /** After a miss, that takes a surplus of frames. */
+  private boolean reliesOnWindows() {
+    return ladder.getBudget().isClosed()
+        && (!isCautious() || heads.getFrameRatio() > 1)
+        && heads.hasSentVideoAfter(timer.getNowUs() - ladder.getMaxWaitUs());
   }
 
   /** Returns {@code id} in the rendition to ask for. */

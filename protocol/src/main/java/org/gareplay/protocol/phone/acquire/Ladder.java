@@ -27,6 +27,9 @@ public final class Ladder {
   /** Requests to the edge are spread over this share of the playout delay, to share its slots. */
   private static final double STAGGER_SHARE = 0.3;
 
+  /** Four deviations of the round trip on the most variable towers, without their stalls. */
+  private static final long MAX_TOWER_MARGIN_US = 330_000;
+
   /** The logarithm of the largest total weight of contending phones. */
   private static final double LOG_MAX_WEIGHT = 11;
 
@@ -35,6 +38,15 @@ public final class Ladder {
 
   /** Three times the longest send jitter, so that one retry still suppresses the others. */
   private static final long MAX_RETRY_BACKOFF_US = 30_000;
+
+  /**
+   * A request to the edge can wait for a slot during this share of the playout delay. Feedback has
+   * long finished by then.
+   */
+  private static final double SLOT_WAIT_SHARE = 0.1;
+
+  /** The same where windows repair until the request: 200 ms more halve the top-ups. */
+  private static final double WINDOW_SLOT_WAIT_SHARE = 0.025;
 
   private final LocalTimer timer;
 
@@ -185,9 +197,33 @@ public final class Ladder {
       return Times.NEVER_US;
     }
 
-    long windowUs = (long) (STAGGER_SHARE * playoutDelayUs.getAsLong());
-    long leadUs = transferUs + (stalled ? (long) (stagger * windowUs) : 0);
-    return deadlineUs - towerRoundTrip.getTimeoutUs() - windowUs / 3 - leadUs;
+    double waitShare =
+        stalled
+            ? SLOT_WAIT_SHARE + stagger * STAGGER_SHARE
+            : budget.isClosed() ? WINDOW_SLOT_WAIT_SHARE : SLOT_WAIT_SHARE;
+    return deadlineUs
+        - getTowerTimeoutUs()
+        - transferUs
+        - (long) (waitShare * playoutDelayUs.getAsLong());
+  }
+
+  /**
+   * Returns how long an answer of the edge may take. A member samples its round trip rarely, so one
+   * stall would raise the estimator's margin for many seconds.
+   */
+  long getTowerTimeoutUs() {
+    return towerRoundTrip.getSmoothedUs()
+        + Math.min(towerRoundTrip.getMarginUs(), MAX_TOWER_MARGIN_US);
+  }
+
+  /**
+   * Returns whether no request to the edge is pending, and counts one that does not lengthen later
+   * timeouts.
+   */
+  boolean pollUntimedRequest(Need need) {
+    boolean idle = need.towerDueUs <= timer.getNowUs();
+    need.towerDueUs = idle ? timer.getNowUs() + getTowerTimeoutUs() : need.towerDueUs;
+    return idle;
   }
 
   /**
@@ -199,7 +235,7 @@ public final class Ladder {
         || timer.getNowUs() + towerRoundTrip.getMinimumUs() + transferUs > deadlineUs) {
       return false;
     }
-    long timeoutUs = towerRoundTrip.getTimeoutUs();
+    long timeoutUs = getTowerTimeoutUs();
     long retryUs =
         Math.max(
             timeoutUs,

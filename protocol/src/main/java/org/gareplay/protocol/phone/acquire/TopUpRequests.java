@@ -1,36 +1,59 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the edge for the live symbols that the radio leaves missing. A request holds a downloader
- * slot for a second whatever its size, so one batch covers the whole backlog. See
+ * Asks the edge for the live symbols that the radio leaves missing: once, at the last useful
+ * moment, and early as well where that is cheap. One request names all that decodes together. See
  * journal/top-ups.md.
  */
 final class TopUpRequests {
   /**
-   * An early request follows the publication by this share of the playout delay. Under the airtime
-   * budget, about 2 % of the segments are still incomplete then.
+   * An early request follows the publication by a round trip and this share of the playout delay.
+   * On a stand, about 2 % of the segments are still incomplete then.
    */
   private static final double EARLY_SHARE = 0.28;
+
+  /**
+   * With fewer frames per source symbol, a phone cannot make up for a key frame or a burst of loss
+   * before the deadline.
+   */
+  private static final double MIN_FRAME_RATIO = 1.1;
 
   /** Each unanswered early request doubles the pause before the next, up to this many times. */
   private static final int MAX_REFUSAL_COUNT = 5;
 
   private record NeededSegment(SegmentState segment, long deadlineUs, Fallback.Outlook outlook) {}
 
+  /**
+   * The symbols that complete the first {@code segmentCount} needed segments.
+   *
+   * @param blockers generations that will not play, but whose completion frees window symbols
+   */
+  private record Batch(
+      int segmentCount, Map<GenerationState, Integer> deficits, List<GenerationState> blockers) {
+    int getSymbolCount() {
+      return deficits.values().stream().mapToInt(Integer::intValue).sum();
+    }
+  }
+
   private final LocalTimer timer;
   private final Ladder ladder;
+  private final HeadActivity heads;
   private final EdgeSelector edge;
   private final DirectRequests direct;
   private final SymbolReceiver receiver;
@@ -41,11 +64,13 @@ final class TopUpRequests {
   TopUpRequests(
       LocalTimer timer,
       Ladder ladder,
+      HeadActivity heads,
       EdgeSelector edge,
       DirectRequests direct,
       SymbolReceiver receiver) {
     this.timer = timer;
     this.ladder = ladder;
+    this.heads = heads;
     this.edge = edge;
     this.direct = direct;
     this.receiver = receiver;
@@ -58,47 +83,39 @@ final class TopUpRequests {
 
   void sendDueRequests() {
     if (!needs.isEmpty()) {
-      if (!sendLateRequests() && isEarlyRequestDue()) {
-        sendEarlyRequests();
+      if (!sendLateRequest() && isEarlyRequestDue()) {
+        sendEarlyRequest();
       }
       needs.clear();
     }
   }
 
   /** Asks as late as the deadlines allow, and returns whether it did. */
-  private boolean sendLateRequests() {
+  private boolean sendLateRequest() {
     long leadUs = getLeadUs();
     List<GenerationState> requested = new ArrayList<>();
-    int segmentCount = 0;
+    int dueCount = 0;
     for (int index = 0; index < needs.size(); index++) {
       NeededSegment need = needs.get(index);
-      boolean following = !requested.isEmpty() && need.segment.isMostlyHeld();
       for (GenerationState generation : need.segment.generations) {
-        long startUs =
-            following && timer.getNowUs() > getRadioEndUs(need, generation)
-                ? Times.NEVER_US
-                : getLateStartUs(need, generation, leadUs);
-        if (pollRequest(need, generation, startUs)) {
+        if (pollRequest(need, generation, getLateStartUs(need, generation, leadUs))) {
           requested.add(generation);
-          segmentCount = index + 1;
+          dueCount = index + 1;
         }
       }
     }
-    if (requested.isEmpty()) {
+    if (dueCount == 0) {
       return false;
     }
-    int cheapestCount = findCheapestCount(segmentCount);
-    for (NeededSegment need : needs.subList(segmentCount, cheapestCount)) {
+    Batch batch = planBatch(dueCount);
+    for (NeededSegment need : needs.subList(0, batch.segmentCount)) {
       for (GenerationState generation : need.segment.generations) {
-        if (pollRequest(need, generation, Times.NEVER_US)) {
+        if (!requested.contains(generation) && pollRequest(need, generation, Times.NEVER_US)) {
           requested.add(generation);
         }
       }
     }
-    Map<GenerationState, Integer> deficits = computeDeficits(cheapestCount);
-    deficits.keySet().retainAll(requested);
-    deficits.forEach((generation, deficit) -> generation.need.answered |= deficit == 0);
-    sendRequests(deficits, false);
+    sendRequest(batch, requested, false);
     return true;
   }
 
@@ -111,10 +128,13 @@ final class TopUpRequests {
             generation, startUs, need.deadlineUs, symbolCount * generation.symbolBytes);
   }
 
-  /** Returns the transfer time of what the radio has left missing. */
+  /** Returns the transfer time of what the radio has left missing of the segments due next. */
   private long getLeadUs() {
     int byteCount = 0;
     for (NeededSegment need : needs) {
+      if (need != needs.get(0) && timer.getNowUs() < getHalfTimeUs(need)) {
+        break;
+      }
       for (GenerationState generation : need.segment.generations) {
         byteCount +=
             timer.getNowUs() > getRadioEndUs(need, generation)
@@ -130,7 +150,10 @@ final class TopUpRequests {
    * after a late record if the edge can still answer then.
    */
   private long getLateStartUs(NeededSegment need, GenerationState generation, long leadUs) {
-    boolean stalled = need.outlook != Fallback.Outlook.GOOD;
+    // If a miss cut short the time in which windows repair, it would cause more top-ups and misses.
+    boolean stalled =
+        need.outlook == Fallback.Outlook.UNLIKELY
+            || (need.outlook == Fallback.Outlook.DOUBTFUL && !ladder.getBudget().isClosed());
     for (GenerationState other : need.segment.generations) {
       stalled |= !other.complete && other.need.stallCount > 0;
     }
@@ -155,9 +178,26 @@ final class TopUpRequests {
         + ladder.getMaxWaitUs();
   }
 
+  /** Returns the middle between the segment's publication and its deadline. */
+  private long getHalfTimeUs(NeededSegment need) {
+    return (ladder.getPublishedAtUs(need.deadlineUs) + need.deadlineUs) / 2;
+  }
+
+  private boolean isReceptionWeak() {
+    return heads.getFrameRatio() < MIN_FRAME_RATIO;
+  }
+
+  private long getEarlyStartUs(NeededSegment need) {
+    long publishedAtUs = ladder.getPublishedAtUs(need.deadlineUs);
+    return publishedAtUs
+        + (long) (EARLY_SHARE * (need.deadlineUs - publishedAtUs))
+        + edge.getRoundTrip().getMinimumUs();
+  }
+
   /**
    * Returns whether heads have finished the oldest segment on a channel without repair, and a
-   * refusal would leave the time for a late request.
+   * refusal would leave the time for a late request. A weak phone needs the symbols in any case.
+   * Another asks only if the answer would halve its wait.
    */
   private boolean isEarlyRequestDue() {
     NeededSegment oldest = needs.get(0);
@@ -167,86 +207,120 @@ final class TopUpRequests {
         || !oldest.segment.isMostlyHeld()) {
       return false;
     }
-    long timeoutUs = edge.getRoundTrip().getTimeoutUs();
+    long timeoutUs = ladder.getTowerTimeoutUs();
     boolean answered =
         direct.getReceivingUntilUs() > earlyRequestedAtUs + edge.getRoundTrip().getMarginUs();
     refusalCount = answered ? 0 : refusalCount;
-    long publishedAtUs = ladder.getPublishedAtUs(oldest.deadlineUs);
     long dueUs =
         Math.max(
-            publishedAtUs + (long) (EARLY_SHARE * (oldest.deadlineUs - publishedAtUs)),
-            answered
-                ? direct.getReceivingUntilUs()
-                : earlyRequestedAtUs + (timeoutUs << refusalCount));
+            getEarlyStartUs(oldest),
+            answered ? Times.NEVER_US : earlyRequestedAtUs + (timeoutUs << refusalCount));
     for (GenerationState generation : oldest.segment.generations) {
-      dueUs =
-          Math.max(
-              dueUs,
-              generation.need.towerRequestCount > 0 && !generation.complete
-                  ? Times.FOREVER_US
-                  : ladder.getSilentAtUs(generation));
+      if (!generation.complete && generation.need.towerDueUs != Times.NEVER_US) {
+        return false;
+      }
+      dueUs = Math.max(dueUs, ladder.getSilentAtUs(generation));
     }
-    return dueUs != Times.FOREVER_US
-        && timer.pollDeadline(dueUs)
-        && timer.getNowUs() + timeoutUs
-            < ladder.getTowerStepUs(oldest.deadlineUs, getLeadUs(), false);
+    long answerUs = Math.max(dueUs, timer.getNowUs()) + timeoutUs;
+    return (isReceptionWeak() || answerUs < getHalfTimeUs(oldest))
+        && answerUs < ladder.getTowerStepUs(oldest.deadlineUs, getLeadUs(), false)
+        && timer.pollDeadline(dueUs);
   }
 
-  private void sendEarlyRequests() {
+  private void sendEarlyRequest() {
     earlyRequestedAtUs = timer.getNowUs();
     refusalCount = Math.min(MAX_REFUSAL_COUNT, refusalCount + 1);
-    sendRequests(computeDeficits(findCheapestCount(1)), true);
-  }
-
-  /**
-   * Returns how many of the needed segments, at least {@code minCount}, take the fewest symbols to
-   * complete together. The surplus of a later segment's windows counts only once it is complete
-   * too.
-   */
-  private int findCheapestCount(int minCount) {
-    int bestCount = minCount;
-    int bestDeficit = Integer.MAX_VALUE;
-    for (int count = minCount; count <= needs.size(); count++) {
-      int deficit = computeDeficits(count).values().stream().mapToInt(Integer::intValue).sum();
-      if (deficit <= bestDeficit) {
-        bestCount = count;
-        bestDeficit = deficit;
+    Batch batch = planBatch(1);
+    List<GenerationState> requested = new ArrayList<>();
+    for (NeededSegment need : needs.subList(0, batch.segmentCount)) {
+      for (GenerationState generation : need.segment.generations) {
+        if (!generation.complete && ladder.pollUntimedRequest(generation.need)) {
+          requested.add(generation);
+        }
       }
     }
-    return bestCount;
+    sendRequest(batch, requested, true);
   }
 
   /**
-   * Returns the symbols that complete the first {@code segmentCount} needed segments. A key layer
-   * must play even if the rest is refused, and a top-up that fell short shows a dependent window
-   * symbol, so neither relies on windows.
+   * Returns the batch with the fewest symbols that completes at least {@code dueCount} segments.
+   * The surplus of a later segment's windows counts only once it is complete too. If no later
+   * frames will make up for them, it also covers all finished segments, so that the slot is held
+   * once.
    */
-  private Map<GenerationState, Integer> computeDeficits(int segmentCount) {
+  private Batch planBatch(int dueCount) {
+    int minCount = dueCount;
+    while (minCount < needs.size()
+        && (isReceptionWeak() || !ladder.getBudget().isClosed())
+        && needs.get(minCount).segment.isMostlyHeld()
+        && timer.getNowUs() > getEarlyStartUs(needs.get(minCount))) {
+      minCount++;
+    }
+    List<GenerationState> generations = new ArrayList<>();
+    Batch best = null;
+    for (int count = 1; count <= needs.size(); count++) {
+      generations.addAll(needs.get(count - 1).segment.generations);
+      if (count >= minCount) {
+        best = selectCheaper(best, createBatch(count, generations, Collections.emptyList()));
+        List<GenerationState> blockers = receiver.listBlockers(generations);
+        if (!blockers.isEmpty()) {
+          best = selectCheaper(best, createBatch(count, generations, blockers));
+        }
+      }
+    }
+    return Objects.requireNonNull(best);
+  }
+
+  private static Batch selectCheaper(@Nullable Batch best, Batch other) {
+    return best == null || other.getSymbolCount() <= best.getSymbolCount() ? other : best;
+  }
+
+  private Batch createBatch(
+      int segmentCount, List<GenerationState> generations, List<GenerationState> blockers) {
     Map<GenerationState, Integer> deficits = new LinkedHashMap<>();
-    for (NeededSegment need : needs.subList(0, segmentCount)) {
-      for (GenerationState generation : need.segment.generations) {
-        if (!generation.complete) {
-          deficits.put(generation, generation.getOwnDeficit());
-        }
+    blockers.forEach(blocker -> deficits.put(blocker, blocker.getOwnDeficit()));
+    for (GenerationState generation : generations) {
+      if (!generation.complete) {
+        deficits.put(generation, generation.getOwnDeficit());
       }
     }
-    receiver.subtractWindowSymbols(
-        deficits, generation -> !generation.info.keyLayer() && !generation.need.answered);
-    return deficits;
+    receiver.subtractWindowSymbols(deficits);
+    return new Batch(segmentCount, deficits, blockers);
   }
 
-  private void sendRequests(Map<GenerationState, Integer> deficits, boolean early) {
-    for (NeededSegment need : needs) {
-      List<Deficit> listed = new ArrayList<>();
-      for (GenerationState generation : need.segment.generations) {
-        int deficit = deficits.getOrDefault(generation, 0);
-        if (deficit > 0) {
-          listed.add(new Deficit(generation.info.id(), deficit));
-        }
-      }
-      if (!listed.isEmpty()) {
-        edge.sendMessage(new UplinkMessage.SymbolRequest(need.segment.id, listed, early));
-      }
+  /** Asks for the symbols of {@code batch} that belong to {@code requested}, or to a blocker. */
+  private void sendRequest(Batch batch, List<GenerationState> requested, boolean early) {
+    // Window symbols that suffice by their count, and have not decoded, are not relied on.
+    boolean undecodable = batch.getSymbolCount() == 0;
+    List<Deficit> deficits = new ArrayList<>();
+    List<Deficit> ownDeficits = new ArrayList<>();
+    batch.deficits.forEach(
+        (generation, deficit) -> {
+          boolean needed = requested.contains(generation);
+          int count = undecodable ? generation.getOwnDeficit() : deficit;
+          if (count > 0
+              && (needed
+                  || (batch.blockers.contains(generation)
+                      && ladder.pollUntimedRequest(generation.need)))) {
+            deficits.add(new Deficit(generation.info.id(), count));
+          }
+          if (needed && !early) {
+            ownDeficits.add(new Deficit(generation.info.id(), generation.getOwnDeficit()));
+          }
+        });
+    if (!deficits.isEmpty()) {
+      edge.sendMessage(
+          new UplinkMessage.SymbolRequest(
+              needs.get(batch.segmentCount - 1).segment.id,
+              limitLength(deficits),
+              limitLength(ownDeficits),
+              early,
+              false));
     }
+  }
+
+  /** The generations beyond one message's limit are asked for after their timeout. */
+  private static List<Deficit> limitLength(List<Deficit> deficits) {
+    return deficits.subList(0, Math.min(deficits.size(), Manifest.MAX_GENERATION_COUNT));
   }
 }

@@ -2,6 +2,7 @@ package org.gareplay.protocol.phone.relay;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.store.GenerationState;
 
 /** The frames of one priority that a relay still has to transmit for one generation. */
@@ -56,10 +57,10 @@ final class SendEntry {
   }
 
   /**
-   * Returns whether this goes before an {@code older} entry. Optional frames leave newest first,
-   * but those of a complete generation before the others, because only they can span a window. The
-   * generations of one segment alternate, which spreads a burst of loss over them, and so do
-   * requests.
+   * Returns whether this goes before an {@code older} entry. The generations of one segment
+   * alternate, which spreads a burst of loss over them, and so do requests. Optional frames leave
+   * newest first: the tower's symbols, alternating between the streams, then those of a complete
+   * generation, because only these two can span a window.
    */
   boolean precedes(SendEntry older) {
     if (priority == Priority.DEPENDENT && older.priority == Priority.PUSHED) {
@@ -71,9 +72,15 @@ final class SendEntry {
     if (priority != older.priority) {
       return priority.compareTo(older.priority) < 0;
     }
-    return priority == Priority.OPTIONAL
-        ? generation.complete || !older.generation.complete
-        : (sentSequence < older.sentSequence
-            && (!isLiveQuota() || generation.segment == older.generation.segment));
+    if (priority != Priority.OPTIONAL) {
+      return sentSequence < older.sentSequence
+          && (!isLiveQuota() || generation.segment == older.generation.segment);
+    }
+    if (towerSymbols.isEmpty()) {
+      return older.towerSymbols.isEmpty() && (generation.complete || !older.generation.complete);
+    }
+    return older.towerSymbols.isEmpty()
+        || queuedAtUs - older.queuedAtUs > 1000L * StreamFormat.MIN_SEGMENT_MS
+        || sentSequence < older.sentSequence;
   }
 }

@@ -200,6 +200,41 @@ class DirectDownloadsTest {
         .isBetween(minMbps, maxMbps);
   }
 
+  /** The key layer lacks 1 symbol beside windows, and 3 alone. */
+  @ParameterizedTest
+  @CsvSource({"417, 1, 2", "1083, 3, 0"})
+  void shouldSendWhatAKeyLayerLacksAloneIfTheRestIsRefused(
+      int stripeBytes, int expectedKeyCount, int expectedDependentCount) {
+    catalogue.addGeneration(nowUs, live.getGeneration(0), live.record(), live.contents().get(0));
+    setDirectMbps(0.2);
+    downloaders.setLimits(10, 10);
+    for (long timeUs = nowUs - 30 * SECOND_US; timeUs <= nowUs; timeUs += TICK_US) {
+      downloads.getBudget().addTraffic(timeUs, stripeBytes, 300);
+    }
+    long keyId = live.getGeneration(0).id();
+    long dependentId = live.getGeneration(1).id();
+
+    downloads.addRequest(
+        nowUs,
+        TestHeads.createSession(0),
+        new UplinkMessage.SymbolRequest(
+            live.getManifest().segment(),
+            List.of(new Deficit(keyId, 1), new Deficit(dependentId, 2)),
+            List.of(new Deficit(keyId, 3), new Deficit(dependentId, 9)),
+            false,
+            false));
+    serveRequests(10_000, false);
+
+    assertThat(Stream.of(keyId, dependentId))
+        .map(
+            id ->
+                phones.get(0).listDownlink(DownlinkMessage.Stripe.class).stream()
+                    .filter(stripe -> stripe.generationId() == id)
+                    .mapToInt(stripe -> stripe.symbols().size())
+                    .sum())
+        .containsExactly(expectedKeyCount, expectedDependentCount);
+  }
+
   /** Of 667 kbit/s, control messages take 120, and stripes 65 % or 25 %. */
   @ParameterizedTest
   @CsvSource({"1083, false", "417, true"})

@@ -129,28 +129,64 @@ class ShareCutterTest {
     assertThat(measureReplayFrames(50, 0.2, deficit, true)).isCloseTo(expectedFactor, within(0.05));
   }
 
-  /** With a slot of a long round, the tower supplies optional symbols too. */
+  /** Ten slots are reused among 20 blocks. Repair and replays would displace deferred frames. */
   @ParameterizedTest
-  @CsvSource({"1, 50, false", "1, 0, false", "30, 50, true"})
-  void shouldPaceOptionalFramesOnlyWithSymbols(
-      int slotCount, int contentionPercent, boolean expectedPaced) {
+  @CsvSource({
+    "20, 0, false, true",
+    "20, 0, true, false",
+    "20, 50, false, false",
+    "10, 0, false, false"
+  })
+  void shouldDeferWindowFramesOnlyIfTheyGetTheFreeTurns(
+      int blockCount, int contentionPercent, boolean replaying, boolean expectedDeferred) {
     ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
-    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
-    ClusterPart part = createLoadedPart(slotCount, contentionPercent);
-    cutGeneration(cutter, 0, segment, 1, part);
+    ClusterPart part = createLoadedPart(blockCount, 10, contentionPercent);
+    network.origin.format = new StreamFormat(SEGMENT_MS, SEGMENT_MS, List.of(4000));
+    double neededCount = 0;
+    List<Integer> promptSpans = new ArrayList<>();
+    List<Integer> deferredSpans = new ArrayList<>();
+    for (int number = 0; number < 20; number++) {
+      network.runFor(1000L * SEGMENT_MS);
+      long nowUs = network.getNowUs();
+      TestSegment segment = network.origin.captureSegment(LIVE_ID, 100_000, false);
+      for (int index = 0; index < 2; index++) {
+        ContentCatalogue.Entry entry =
+            catalogue.addGeneration(
+                nowUs,
+                segment.getGeneration(index),
+                segment.record(),
+                segment.contents().get(index));
+        if (replaying) {
+          cutter.cutReplayShare(nowUs, entry, 1, true, false, part, null);
+        }
+        neededCount += 2 * entry.info.getSymbolCount() * part.getSlotShare();
+        cutter
+            .cutLiveShare(nowUs, entry, part, PLAYOUT_DELAY_MS, 0, false)
+            .symbols()
+            .forEach(symbol -> promptSpans.add(getSpan(symbol.get())));
+      }
+      cutter
+          .cutOptionalShare(nowUs, part)
+          .symbols()
+          .forEach(symbol -> deferredSpans.add(getSpan(symbol.get())));
+    }
 
-    assertThat(cutter.cutUnpacedShare(0, part) == null).isEqualTo(expectedPaced);
-    assertThat(cutter.hasOptionalFrames(2)).isEqualTo(expectedPaced);
+    assertThat(promptSpans.size() / neededCount)
+        .isCloseTo(expectedDeferred ? 0.6 : 1, within(0.07));
+    assertThat(deferredSpans.size() / neededCount)
+        .isCloseTo(expectedDeferred ? 0.52 : 0, within(0.05));
+    assertThat(Collections.max(expectedDeferred ? deferredSpans : promptSpans)).isEqualTo(14);
+    assertThat(Collections.max(promptSpans) <= 2).isEqualTo(expectedDeferred);
   }
 
   @Test
-  void shouldCarryOverUnpacedFramesOnlyWhileTheyWaitAtHeads() {
-    ClusterPart part = createLoadedPart(1, 50);
+  void shouldCarryOverOptionalFramesOnlyWhileTheyWaitAtHeads() {
+    ClusterPart part = createLoadedPart(1, 1, 50);
     ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
     List<Integer> quotas = new ArrayList<>();
     for (long nowUs : new long[] {0, 1, 10 * SECOND_US}) {
       cutGeneration(cutter, nowUs, network.origin.captureSegment(LIVE_ID, 180_000, false), 1, part);
-      quotas.add(cutter.cutUnpacedShare(nowUs, part).recodedCount());
+      quotas.add(cutter.cutOptionalShare(nowUs, part).recodedCount());
     }
 
     assertThat((double) quotas.get(1) / quotas.get(0)).isCloseTo(1.7, within(0.05));
@@ -166,7 +202,7 @@ class ShareCutterTest {
     ContentCatalogue.Entry entry =
         catalogue.addGeneration(
             0, segment.getGeneration(1), segment.record(), segment.contents().get(1));
-    ClusterPart part = createLoadedPart(1, contentionPercent);
+    ClusterPart part = createLoadedPart(1, 1, contentionPercent);
     cutter.cutReplayShare(0, entry, 1, recovery, false, part, null);
 
     Share beside = cutter.cutLiveShare(0, entry, part, PLAYOUT_DELAY_MS, 0, false);
@@ -184,8 +220,9 @@ class ShareCutterTest {
   }
 
   /** Returns one of {@code slotCount} slots, with one optional frame per needed one. */
-  private static ClusterPart createLoadedPart(int slotCount, int contentionPercent) {
-    ClusterPart part = createPart(1);
+  private static ClusterPart createLoadedPart(
+      int blockCount, int slotCount, int contentionPercent) {
+    ClusterPart part = createPart(blockCount);
     ZoneSchedule planned = part.zone();
     ZoneSchedule zone =
         new ZoneSchedule(
