@@ -18,6 +18,9 @@ final class LevelGovernor implements EncoderLadder.LevelChooser {
   /** The level below the base costs much quality, so the base level may use all the time. */
   private static final double MAX_PLANNED_BASE_LOAD = 0.87;
 
+  /** A step down skips the base level only above this, because one second's load is noisy. */
+  private static final double MAX_TRIED_BASE_LOAD = 1.15;
+
   /** Nearer to 1, a backlog would delay the video for a long time. */
   private static final double MAX_BASE_LOAD = 0.95;
 
@@ -48,10 +51,11 @@ final class LevelGovernor implements EncoderLadder.LevelChooser {
     if (level > BASE_LEVEL ? load > MAX_LOAD : lagSeconds > MAX_BASE_LAG_SECONDS) {
       holdSeconds = Math.min(MAX_HOLD_SECONDS, Math.max(MIN_HOLD_SECONDS, 2 * holdSeconds));
       calmSeconds = 0;
-      return findLevel(level, load, level - 1);
+      return findLevel(level, load, level - 1, MAX_TRIED_BASE_LOAD);
     }
     highestCalmLoad = calmSeconds == 0 ? load : Math.max(highestCalmLoad, load);
-    int affordable = findLevel(level, highestCalmLoad, EncodingPlan.LEVEL_COUNT - 1);
+    int affordable =
+        findLevel(level, highestCalmLoad, EncodingPlan.LEVEL_COUNT - 1, MAX_PLANNED_BASE_LOAD);
     calmSeconds = affordable > level ? calmSeconds + 1 : 0;
     if (calmSeconds < holdSeconds) {
       return level;
@@ -60,12 +64,12 @@ final class LevelGovernor implements EncoderLadder.LevelChooser {
     return affordable;
   }
 
-  private int findLevel(int measuredLevel, double load, int maxLevel) {
+  private int findLevel(int measuredLevel, double load, int maxLevel, double maxBaseLoad) {
     double loadPerCost = load / costs.applyAsDouble(measuredLevel);
     int level = maxLevel;
     while (level > 0
         && loadPerCost * costs.applyAsDouble(level)
-            > (level == BASE_LEVEL ? MAX_PLANNED_BASE_LOAD : MAX_PLANNED_LOAD)) {
+            > (level == BASE_LEVEL ? maxBaseLoad : MAX_PLANNED_LOAD)) {
       level--;
     }
     return level;

@@ -35,6 +35,12 @@ class LevelGovernorTest {
         .containsOnly(EncodingPlan.BASE_LEVEL);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3.8,1", "2.5,0"})
+  void skipsTheBaseLevelOnlyIfItIsClearlyTooSlow(double coreCount, int expectedLevel) {
+    assertThat(listLevels(11, second -> second < 10 ? 16 : coreCount)).endsWith(expectedLevel);
+  }
+
   @Test
   void stopsFollowingALoadThatRecurs() {
     List<Integer> levels = listLevels(600, second -> second % 40 == 39 ? 5 : 16);
