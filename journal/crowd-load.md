@@ -175,6 +175,8 @@ A profile of an edge with 4,000 phones, in thousandths of a core, of 819 in all:
 | Compiler and collector | 86 | |
 
 System calls and the cipher are 185, and the symbols 96, so the roofline for these messages is a third of the time. No other part exceeds a tenth.
+The delivery samples are taken in one go every 200 ms, so about 3 % of the generations wait for them. With arrays instead of boxed counts, those of 5,000 phones take 1.4 to 2.1 ms instead of 4.9 to 5.5,
+in three alternating runs of a loop with cold caches and equal results. That came after the runs above, and its effect on the p99 is not measured.
 A session cost 200 us/s in that run, and 275 with 40,000 phones. The difference was not traced.
 
 ## Next steps
