@@ -15,6 +15,7 @@ It took every start after that turn for a replacement. Each fix uncovered a rare
 | The edge appointed a standby that had started by itself, and dated the start by the appointment. | The first heartbeat dates it. |
 | The earlier of two stand-ins was kept, or one that had ended still counted. | A stand-in is surplus only beside one that also follows the loss, and a verdict forgets ended ones. |
 | The phone had started for another sender than the edge assumed. | The edge names the predecessor when the phone first reports. |
+| A handover's successor crashed before any peer had heard it, which added no loss. | It does if its link is silent too, and its predecessor works. |
 
 The property test, extended to a change of edge, and `RelayFaultTest.headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond` showed three more:
 
@@ -28,5 +29,9 @@ and they expire before they leave the head.
 **What remains.**
 
 - A tower link that is cut during a stall, after that stall's stand-in has started, gets no further start. The edge cannot tell it from an earlier cut. The cluster keeps five senders.
-- While no edge serves a block, its standbys do not watch a stand-in that no edge has listed.
-- A new head sends the lost head's oldest stripes first. If no phone needs them, its useful share starts late: 4 of 7,560 failovers of the grid, by up to 490 ms.
+- While no edge serves a block, its standbys do not watch a stand-in that no edge has listed, and cannot tell a cut tower link. A new edge can also appoint a phone whose radio failed at the old one.
+  The property test with a failed edge therefore spares stand-ins, and allows 2 s for a cut link. Of 250 further runs, 2 were late; none of 250 without a failed edge.
+- A standby whose link stalls just as it is appointed for such a crash delays the start: once in about 10,000 failovers of the grid, by 120 ms.
+
+A new head sends the lost head's oldest stripes first, which no phone may need. That made 9 of about 10,000 starts late, because the grid's cycle was just below the 250 ms from which a new head also sent new video out of turn.
+Without that threshold, two runs had no late failover among 2,160. It is now 100 ms.

@@ -77,6 +77,17 @@ class EdgeReturnTest {
   }
 
   @Test
+  void shouldLeavePreferredEdgeThatCrashesRightAfterReturn() {
+    restartPreferredEdge();
+    List<Integer> headIds = backup.listHeadIds();
+    network.runUntil(() -> countPhones(preferred) > 0, 2 * SECOND_US);
+    preferred.running = false;
+    network.runUntil(() -> !backup.listHeadIds().containsAll(headIds), SECOND_US / 10);
+
+    network.runUntil(() -> backup.listHeadIds().size() == headIds.size(), SECOND_US);
+  }
+
+  @Test
   void shouldLeaveSilentBackupBeforeOwnTurnToReturn() {
     restartPreferredEdge();
     List<Integer> headIds = backup.listHeadIds();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -153,6 +154,23 @@ class LostStandInTest {
     TestPhone newcomer = network.addViewer();
 
     network.runUntil(() -> newcomer.getStatus().head(), SECOND_US);
+  }
+
+  @Test
+  void shouldReplaceSuccessorThatCrashesBeforeItsFirstFrameOfHandover() {
+    List<TestPhone> members = new ArrayList<>(network.enrolViewers(12));
+    network.streamSegments(1);
+    network.startLiveSegment();
+    List<TestPhone> heads = network.listHeads();
+    members.removeAll(heads);
+    members.forEach(phone -> phone.transmitFilter = frame -> null);
+    heads.get(0).batteryLevel = 0.1;
+    network.runUntil(() -> countNewHeads(heads) == 1, SECOND_US);
+    members.forEach(phone -> phone.running = !phone.getStatus().head());
+    members.forEach(phone -> phone.transmitFilter = frame -> frame);
+    heads.get(0).batteryLevel = 1;
+
+    network.runUntil(() -> countNewHeads(heads) == 1, SECOND_US);
   }
 
   @Test

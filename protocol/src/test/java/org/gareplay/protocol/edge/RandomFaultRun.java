@@ -3,12 +3,12 @@ package org.gareplay.protocol.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -33,19 +33,21 @@ final class RandomFaultRun {
      */
     DATABLE,
     /**
-     * The preferred edge fails too. Standbys watch only the senders that an edge has listed, and
-     * need a link to tell a cut one, so crashes and radio faults hit heads.
+     * The preferred edge fails too. Datable faults hit heads, because standbys watch only the
+     * senders that an edge has listed. They tell a cut link only once they have reached the other
+     * edge, so that fault has {@link RandomFaultRun#EDGE_CHANGE_US} more.
      */
     WITH_EDGE
   }
 
-  private static final Consumer<TestPhone> TOWER_CUT = phone -> phone.towerConnected = false;
+  private static final int TOWER_CUT_INDEX = 1;
+  private static final long EDGE_CHANGE_US = SECOND_US;
   private static final int FAULT_COUNT = 6;
   private static final long STEP_US = 5_000;
   private static final List<Consumer<TestPhone>> PHONE_FAULTS =
       List.of(
           phone -> phone.running = false,
-          TOWER_CUT,
+          phone -> phone.towerConnected = false,
           phone -> phone.transmitFilter = frame -> null,
           phone -> phone.receiveFilter = frame -> false);
   private static final List<Consumer<TestEdge>> EDGE_FAULTS =
@@ -60,8 +62,8 @@ final class RandomFaultRun {
   private final Map<TestPhone, Long> startTimesUs = new HashMap<>();
   private final Map<TestPhone, Long> stallTimesUs = new HashMap<>();
 
-  /** The faults for which no phone has started yet, oldest first. */
-  private final Deque<Long> faultTimesUs = new ArrayDeque<>();
+  /** The deadlines of the faults for which no phone has started yet. */
+  private final Queue<Long> deadlinesUs = new PriorityQueue<>();
 
   RandomFaultRun(long seed, TestNetwork.Interceptor interceptor) {
     random = new SplittableRandom(seed);
@@ -121,12 +123,13 @@ final class RandomFaultRun {
       stallTimesUs.put(sender, network.getNowUs());
       return;
     }
-    Consumer<TestPhone> fault = PHONE_FAULTS.get(random.nextInt(PHONE_FAULTS.size()));
+    int faultIndex = random.nextInt(PHONE_FAULTS.size());
     boolean stalled = network.getNowUs() - stallTimesUs.getOrDefault(sender, 0L) < SECOND_US;
-    if (faults == Faults.ALL || fault != TOWER_CUT || (faults == Faults.DATABLE && !stalled)) {
-      fault.accept(sender);
+    if (faults == Faults.ALL || faultIndex != TOWER_CUT_INDEX || !stalled) {
+      PHONE_FAULTS.get(faultIndex).accept(sender);
       failedPhones.add(sender);
-      faultTimesUs.add(network.getNowUs());
+      boolean delayed = faults == Faults.WITH_EDGE && faultIndex == TOWER_CUT_INDEX;
+      deadlinesUs.add(network.getNowUs() + SECOND_US + (delayed ? EDGE_CHANGE_US : 0));
     }
   }
 
@@ -138,7 +141,7 @@ final class RandomFaultRun {
     return network.listHeads().stream().filter(phone -> !failedPhones.contains(phone)).toList();
   }
 
-  /** Advances the network, and matches each start to the oldest open fault. */
+  /** Advances the network, and matches each start to the earliest deadline. */
   private void runSteps(long durationUs) {
     for (long elapsedUs = 0; elapsedUs < durationUs; elapsedUs += STEP_US) {
       network.runFor(STEP_US);
@@ -146,12 +149,12 @@ final class RandomFaultRun {
       startTimesUs.keySet().retainAll(senders);
       for (TestPhone sender : senders) {
         if (startTimesUs.putIfAbsent(sender, network.getNowUs()) == null) {
-          faultTimesUs.poll();
+          deadlinesUs.poll();
         }
       }
-      assertThat(faultTimesUs)
+      assertThat(deadlinesUs)
           .as(LATE_START)
-          .allMatch(timeUs -> network.getNowUs() - timeUs <= SECOND_US);
+          .allMatch(deadlineUs -> network.getNowUs() <= deadlineUs);
     }
   }
 }

@@ -13,7 +13,6 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestNetwork.Interceptor;
 import org.gareplay.protocol.testing.TestNetwork.Link;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,7 +26,7 @@ class RosterPropertyTest {
     return Stream.of(
             listRuns(Faults.ALL, 0, SEED_COUNT),
             listRuns(Faults.DATABLE, SEED_COUNT, 2 * SEED_COUNT),
-            listRuns(Faults.WITH_EDGE, 0, SEED_COUNT))
+            listRuns(Faults.WITH_EDGE, 0, 2 * SEED_COUNT))
         .flatMap(runs -> runs);
   }
 
@@ -60,15 +59,8 @@ class RosterPropertyTest {
             dropDownlink(DownlinkMessage.Dismissal.class),
             RandomFaultRun.WRONG_SENDERS),
         arguments(
-            "heartbeats name no peer",
-            (Interceptor)
-                (link, bytes) ->
-                    List.of(
-                        link == Link.UPLINK
-                            ? HeartbeatEdits.replacePeers(List.of())
-                                .apply(UplinkMessage.parseMessage(bytes))
-                                .toBytes()
-                            : bytes),
+            "no phone is appointed or ranked again",
+            dropDownlink(DownlinkMessage.HeadAssignment.class),
             RandomFaultRun.LATE_START),
         arguments(
             "phone 0 is never heard",

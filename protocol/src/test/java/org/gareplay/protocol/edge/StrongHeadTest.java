@@ -12,6 +12,7 @@ import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +99,38 @@ class StrongHeadTest {
 
     assertThat(phone.listBroadcasts(FrameBody.Probe.class)).hasSizeGreaterThan(1);
     assertThat(edge.removals).isEmpty();
+  }
+
+  @Test
+  void shouldKeepHeadsWithinHysteresisWhileMemberFloodsFalseReach() {
+    TestPhone liar = network.enrolMembers(1).get(0);
+    members.subList(0, 3).forEach(phone -> phone.txBiasDb = 2);
+    UplinkMessage.Status status = liar.listUplink(UplinkMessage.Status.class).get(0);
+    network.repeatTask(
+        SECOND_US / 200,
+        () -> {
+          int epoch = (int) (network.getNowUs() / 50 & UplinkMessage.Reach.EPOCH_MASK);
+          liar.sendToEdge(
+              0, replaceReach(status, new UplinkMessage.Reach(epoch, 65_535, true)).toBytes());
+        });
+    network.streamSegments(5);
+
+    assertThat(edge.removals).isEmpty();
+  }
+
+  private UplinkMessage.Status replaceReach(UplinkMessage.Status old, UplinkMessage.Reach reach) {
+    return new UplinkMessage.Status(
+        old.sentAtUs(),
+        old.requestedAtUs(),
+        old.ticket(),
+        old.block(),
+        old.streamId(),
+        old.batteryPercent(),
+        old.headDutyAllowed(),
+        old.versions(),
+        new UplinkMessage.RadioReport(reach, old.radio().placement(), 0),
+        old.playback(),
+        null);
   }
 
   @Test

@@ -207,7 +207,7 @@ public final class ClusterRoster {
     HeadClaim claim = session.getStatus().claim();
     boolean member = !isHead(session);
     onMessage(nowUs, session);
-    pool.strengths.addReach(pool.getCandidate(session), session.getStatus().radio().reach());
+    pool.strengths.addReach(nowUs, pool.getCandidate(session), session.getStatus().radio().reach());
     probe.onStatus(nowUs, pool.getCandidate(session));
     if (claim == null) {
       session.forgetAssignment(); // The phone may have restarted, and gets it again.

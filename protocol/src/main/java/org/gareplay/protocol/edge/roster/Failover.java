@@ -33,6 +33,9 @@ final class Failover {
   /** A stand-in that is unheard for longer is more likely out of its peers' range than faulty. */
   static final long MAX_UNHEARD_TERM_US = 15 * LIMIT_US;
 
+  /** A turn in a bowl can be one aggregate. A handover waits until a second turn has followed. */
+  private static final int TURN_FRAME_COUNT = 2;
+
   /** A loss without a candidate is remembered for as long as a silent phone's session. */
   private static final long RETENTION_US = 30 * LIMIT_US;
 
@@ -214,7 +217,7 @@ final class Failover {
         }
       }
     } else if (term.getState() == State.LOST) {
-      boolean open = term.served && term.loss != Loss.NONE && !term.isReplaced();
+      boolean open = roster.hasOpenLoss(term);
       term.head.session.dutyRecord.setReplacementPending(
           open && roster.findReplacement(term) == null);
       if (!open || nowUs - term.getEndedAtUs() > RETENTION_US) {
@@ -247,7 +250,9 @@ final class Failover {
         && term.served
         && term.isWorking()
         && !term.overdue
-        && ((term.videoHeard && term.sentFrameCount > 1 && detector.isEvidenceCurrent(holder))
+        && ((term.videoHeard
+                && term.sentFrameCount > TURN_FRAME_COUNT
+                && detector.isEvidenceCurrent(holder))
             || ageUs > TRIAL_US)) {
       roster.endTerm(nowUs, holder, true);
       roster.promoteTerm(nowUs, term);

@@ -91,14 +91,21 @@ final class Roster {
                 && (other.startedAtUs > term.missedAtUs || (other.planned && term.isWorking())));
   }
 
-  /** A term that has never served leaves its predecessor's loss open, and adds none. */
-  boolean needsStart(Term term) {
+  /**
+   * Returns whether a term is lost, and no other has served in its place. One that has never served
+   * adds no loss to its predecessor's, and none if it is only out of its peers' range.
+   */
+  boolean hasOpenLoss(Term term) {
+    Term predecessor = term.predecessor;
     boolean separate =
-        term.served || (term.getState() == State.HEAD && !terms.contains(term.predecessor));
-    return term.loss != Term.Loss.NONE
-        && separate
-        && !term.isReplaced()
-        && findReplacement(term) == null;
+        term.served
+            || (term.getState() == State.HEAD && !terms.contains(predecessor))
+            || (term.overdue && predecessor != null && predecessor.isWorking());
+    return term.loss != Term.Loss.NONE && separate && !term.isReplaced();
+  }
+
+  boolean needsStart(Term term) {
+    return hasOpenLoss(term) && findReplacement(term) == null;
   }
 
   /** Passes each term to {@code action}, which may start and end terms. */

@@ -32,6 +32,7 @@ final class Strength {
   /** The head that its pending probe is for. */
   @Nullable Strength reference;
 
+  long reachEpoch = Long.MIN_VALUE;
   long requestedAtUs = Times.NEVER_US;
   int requestCount;
   boolean probed;
@@ -54,14 +55,12 @@ final class Strength {
   private double olderReachWeight;
 
   void addReach(double sampleDb, Mean epochMean) {
-    if (epochMean != reachMean) {
-      olderReachSumDb = RETAINED_SHARE * getReachSumDb();
-      olderReachWeight = RETAINED_SHARE * getReachWeight();
-      reachDb = sampleDb;
-      reachMean = new Mean();
-      epochMean.addSample(sampleDb - getReachDb());
-      reachMean = epochMean;
-    }
+    olderReachSumDb = RETAINED_SHARE * getReachSumDb();
+    olderReachWeight = RETAINED_SHARE * getReachWeight();
+    reachDb = sampleDb;
+    reachMean = new Mean();
+    epochMean.addSample(sampleDb - getReachDb());
+    reachMean = epochMean;
   }
 
   /** The only report of an epoch has nothing to be compared with. */

@@ -43,13 +43,18 @@ final class StrengthSurvey {
   /** A phone that misses a handover by less may reach it with its next probe. */
   private static final double COST_MARGIN = 0.5;
 
+  /** Honest phones of one cluster hear at most twice or half as many senders as its mean. */
+  private static final double MAX_STEP_DB = 9;
+
   /** Older statuses are rare enough to have waited in a stall. */
   private static final int EPOCH_COUNT = 8;
 
   private final Downlink downlink;
-  private final Map<Integer, Strength.Mean> reachMeansByEpoch = new HashMap<>();
+  private final Map<Long, Strength.Mean> reachMeansByEpoch = new HashMap<>();
   private final Strength.Mean gainMean = new Strength.Mean();
   private @Nullable Candidate reference;
+  private double meanReachDb;
+  private int reachCount;
 
   /** The probes that the latest review has requested. */
   private int requestCount;
@@ -62,23 +67,29 @@ final class StrengthSurvey {
   }
 
   /** Compares a reach with those of the same epoch, because all vary with the channel's load. */
-  void addReach(Candidate candidate, Reach reach) {
-    if (reach.senderCount() == 0) {
+  void addReach(long nowUs, Candidate candidate, Reach reach) {
+    long nowEpoch = nowUs / Reach.EPOCH_US;
+    long epoch = nowEpoch - ((nowEpoch - reach.epoch()) & Reach.EPOCH_MASK);
+    if (reach.senderCount() == 0
+        || nowEpoch - epoch > EPOCH_COUNT
+        || epoch <= candidate.strength.reachEpoch) {
       return;
     }
-    reachMeansByEpoch
-        .keySet()
-        .removeIf(epoch -> Math.abs((byte) (reach.epoch() - epoch)) > EPOCH_COUNT);
-    Strength.Mean mean =
-        reachMeansByEpoch.computeIfAbsent(reach.epoch(), unused -> new Strength.Mean());
+    candidate.strength.reachEpoch = epoch;
     // Where noise limits the range, each dB of body loss hides about 8 % of the senders.
-    candidate.strength.addReach(30 * StrictMath.log10(1 + reach.senderCount()), mean);
-    double senderCount = Math.max(1, StrictMath.pow(10, mean.valueDb / 30) - 1);
-    double sampleDb = 2 * Math.sqrt(MIN_VARIANCE + SENDER_VARIANCE / senderCount);
-    hysteresisDb =
-        Double.isInfinite(hysteresisDb)
-            ? sampleDb
-            : hysteresisDb + (sampleDb - hysteresisDb) / EPOCH_COUNT;
+    double reachDb = 30 * StrictMath.log10(1 + reach.senderCount());
+    // One phone moves the cluster's figures only a little, whatever it claims.
+    double sampleDb =
+        reachCount == 0
+            ? reachDb
+            : Math.max(meanReachDb - MAX_STEP_DB, Math.min(meanReachDb + MAX_STEP_DB, reachDb));
+    reachCount = Math.min(reachCount + 1, EPOCH_COUNT);
+    meanReachDb += (sampleDb - meanReachDb) / reachCount;
+    double senderCount = Math.max(1, StrictMath.pow(10, meanReachDb / 30) - 1);
+    hysteresisDb = 2 * Math.sqrt(MIN_VARIANCE + SENDER_VARIANCE / senderCount);
+    reachMeansByEpoch.keySet().removeIf(other -> nowEpoch - other > EPOCH_COUNT);
+    candidate.strength.addReach(
+        sampleDb, reachMeansByEpoch.computeIfAbsent(epoch, unused -> new Strength.Mean()));
   }
 
   /** Adds what {@code head} has measured of a probe, if that was requested for it. */

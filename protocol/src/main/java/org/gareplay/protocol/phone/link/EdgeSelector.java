@@ -300,12 +300,16 @@ public final class EdgeSelector {
    * double. A phone on duty waits only after a return, whose block's handshakes arrive together.
    */
   private boolean isAwaitingHandshake() {
-    return !searching
-        && timer.getNowUs() >= Math.min(moveDueUs, getSearchDueUs())
-        && ((edgeId == getEdgeId(0) && timer.getNowUs() - movedAtUs < FailoverBudget.LIMIT_US)
-            || (timer.getNowUs() - unansweredSinceUs < CONNECT_TIMEOUT_US
-                && timer.getNowUs() - heartbeatAtUs > FailoverBudget.LIMIT_US
-                && host.getConnectionState(edgeId) == ConnectionState.ACCEPTED));
+    long nowUs = timer.getNowUs();
+    if (searching || nowUs < Math.min(moveDueUs, getSearchDueUs())) {
+      return false;
+    }
+    long returnedUs = edgeId == getEdgeId(0) ? nowUs - movedAtUs : Long.MAX_VALUE;
+    return returnedUs < FailoverBudget.LIMIT_US / 2
+        || (host.getConnectionState(edgeId) == ConnectionState.ACCEPTED
+            && nowUs - unansweredSinceUs < CONNECT_TIMEOUT_US
+            && (nowUs - heartbeatAtUs > FailoverBudget.LIMIT_US
+                || returnedUs < FailoverBudget.LIMIT_US));
   }
 
   public void onTimer() {

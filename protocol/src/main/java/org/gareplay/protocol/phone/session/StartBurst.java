@@ -17,7 +17,9 @@ import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
  * still lack. By its first turn, other heads would have delivered most of what it holds.
  */
 final class StartBurst {
-  private static final long MIN_CYCLE_US = 250_000;
+  /** In a shorter cycle, a turn follows about as soon as the next heartbeat's burst would. */
+  private static final long MIN_CYCLE_US = 2 * Heartbeat.INTERVAL_US;
+
   private static final int FRAME_COUNT = 3;
 
   /** Unless they have a backlog, heads have delivered an older generation. */
