@@ -114,6 +114,9 @@ The two rows of repeated runs mix both [inlining limits](jit-inlining.md). Means
 
 The median wait again rises by 3.4 ms. Airtime, failover times and false takeovers stay within their spread. The two tests above pass on their seeds; their other seeds were not run again.
 
+The real `PhoneDriver`, with a stub node that has 40 timers a second, got 1,200 frames a second for 12 s on one core of a loaded machine. It ran the node 172 instead of 1,357 times a second.
+A frame waited 3.9 ms on average, 8.0 ms at p99 and 11.8 ms at most; without batches 0.02, 0.04 and 5.4 ms.
+
 ## What remains
 
 Shares of the CPU time on 32 cores, with the batches:
