@@ -113,3 +113,16 @@ The phone allocates 3.6 MB/s, of which about 1.5 MB/s is the frames. With the ca
 of 50 live-heap samples is 0.3 MB, beside the codec's scratch rows of about 2 MB. The replay runs
 without pauses, so caches are warm, and it has no socket or thread wake-ups: a real process pays
 more.
+
+## Sparse joint systems
+
+With windows of seven segments, joint systems reach 400 columns, and one rank took milliseconds of a simulator's window. A symbol is zero in the columns of the generations that it does not span:
+43 % of the word updates had a factor of 0. `eliminateColumn` now lists the rows that change. The pivots, and so all results, are the same.
+
+Milliseconds for 4,200 matrices sampled from a simulated bowl, as the best of 25 rounds, in two alternating launches:
+
+| Variant | Up to 100 columns | The 60 larger ones |
+|---|---|---|
+| All rows | 19.1, 17.8 | 23.7, 23.1 |
+| Listed rows, **kept** | 19.5, 17.7 | 13.7, 12.7 |
+| Listed rows, two words per pass | 24.8, 20.0 | 18.9, 15.5 |

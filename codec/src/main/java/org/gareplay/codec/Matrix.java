@@ -14,6 +14,9 @@ final class Matrix {
 
   private byte[] factors = new byte[0];
 
+  /** For each row that an elimination step changes, its index above 8 bits of its factor. */
+  private int[] updates = new int[0];
+
   /** The products of one word of the pivot row with the 16 low and the 16 high nibbles. */
   private final long[] lowMultiples = new long[16];
 
@@ -38,6 +41,7 @@ final class Matrix {
     if (originalRows.length < rowCount) {
       originalRows = new int[2 * rowCount];
       factors = new byte[2 * rowCount];
+      updates = new int[2 * rowCount];
     }
   }
 
@@ -92,14 +96,19 @@ final class Matrix {
    */
   void eliminateColumn(int pivotRow, int column, int firstRow, int firstWord, int endWord) {
     int inverse = Gf256.invertElement(getElement(pivotRow, column));
+    byte[] products = Gf256.getProducts(inverse);
+    // In a joint system, most rows are zero in the columns of other generations.
+    int updateCount = 0;
     for (int row = firstRow; row < rowCount; row++) {
-      factors[row] = (byte) Gf256.multiplyElements(getElement(row, column), inverse);
+      int factor = row == pivotRow ? inverse ^ 1 : products[getElement(row, column)] & 0xff;
+      if (factor != 0) {
+        updates[updateCount++] = row << 8 | factor;
+      }
     }
-    factors[pivotRow] = (byte) (inverse ^ 1);
     for (int wordIndex = firstWord; wordIndex < endWord; wordIndex++) {
       long word = getWord(pivotRow, wordIndex);
       if (word != 0) {
-        addMultiples(word, wordIndex * rowCount, firstRow);
+        addMultiples(word, wordIndex * rowCount, updateCount);
       }
     }
   }
@@ -146,14 +155,15 @@ final class Matrix {
     return result;
   }
 
-  private void addMultiples(long word, int base, int firstRow) {
+  private void addMultiples(long word, int base, int updateCount) {
     tabulateNibble(tabulateNibble(word, lowMultiples), highMultiples);
     // Masking with the length removes both bounds checks from the loop.
     long[] low = lowMultiples;
     long[] high = highMultiples;
-    for (int row = firstRow; row < rowCount; row++) {
-      int factor = factors[row];
-      words[base + row] ^= low[factor & (low.length - 1)] ^ high[(factor >> 4) & (high.length - 1)];
+    for (int index = 0; index < updateCount; index++) {
+      int update = updates[index];
+      words[base + (update >> 8)] ^=
+          low[update & (low.length - 1)] ^ high[(update >> 4) & (high.length - 1)];
     }
   }
 
