@@ -121,8 +121,10 @@ With windows of seven segments, joint systems reach 400 columns, and one rank to
 
 Milliseconds for 4,200 matrices sampled from a simulated bowl, as the best of 25 rounds, in two alternating launches:
 
-| Variant | Up to 100 columns | The 60 larger ones |
+| Variant | Up to 100 columns | The 62 larger ones |
 |---|---|---|
 | All rows | 19.1, 17.8 | 23.7, 23.1 |
 | Listed rows, **kept** | 19.5, 17.7 | 13.7, 12.7 |
 | Listed rows, two words per pass | 24.8, 20.0 | 18.9, 15.5 |
+
+In that simulation, elimination fell from 9.6 to 8.3 % of the samples, with the same history.

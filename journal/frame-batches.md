@@ -134,4 +134,7 @@ Shares of the CPU time on 32 cores, with the batches:
 No part is large, so a third of da272c7e's CPU time needs a third off each. Not tried: members could skip the meters that only heads and standbys report,
 and a longer lookahead would need fewer barriers.
 
-With real bytes on 1,000 phones, cameras-stand.json spends 40 % in the codec, which is [at its roofline](codec-kernel.md), and 10 % in SHA-256. No change of the protocol's bookkeeping can halve that run.
+A phone with real bytes now takes 0.5 ms on average for a segment's joint decode, and far longer for a large one, while the other threads wait. Decoding those beside the windows was not tried.
+
+With real bytes on 1,000 phones, cameras-stand.json spends 40 % in the codec, which is [at its roofline](codec-kernel.md), and 10 % in SHA-256. Its first 24 s without events took 250 core-seconds at 1f69e485
+and 559 at da272c7e, in one run each on one core, while playing 3.86 instead of 2.46 Mbit/s. That includes all changes between the two.
