@@ -22,6 +22,42 @@ No package has football either. `benchmarks/picture-clips` makes clips of 6 s fr
 
 Two of the four share their scene with a tuning clip. One setting, `aq-strength`, was chosen from the tuning figures, but after a first check had shown a lower PSNR on `fast-pan`.
 
+## Result
+
+**The target is met on two of the four check clips, and missed on the detailed ones.** One run each of `benchmarks/run picture`, on a shared Xeon host, with the three origins on the publisher's cores.
+The Mbit/s at which the new ladder on eight cores matches an old rendition, interpolated, by SSIM / by PSNR:
+
+| Old rendition | `fast-pan` | `fixed-camera` | `phone` | `rendered-match` |
+|---|---|---|---|---|
+| 4.0 | 3.94 / over 4 | 3.76 / 3.90 | 3.02 / 2.16 | 1.39 / 1.16 |
+| 2.4 | 2.17 / 2.06 | 2.39 / 2.27 | 1.65 / 1.41 | 1.45 / 1.13 |
+| 1.6 | 1.51 / 1.49 | 1.46 / 1.46 | 1.15 / 0.90 | 1.23 / 1.10 |
+| 0.8 | 0.67 / 0.68 | 0.62 / 0.64 | 0.54 / 0.48 | 0.64 / 0.60 |
+
+| Rendition | `fast-pan` | `fixed-camera` | `phone` | `rendered-match` |
+|---|---|---|---|---|
+| Old 4.0 | 16.04 / 40.96 | 17.49 / 43.54 | 20.08 / 47.50 | 14.56 / 41.66 |
+| Eight cores, 4.0 | 16.10 / 40.77 | 17.70 / 43.65 | 20.51 / 48.89 | 15.20 / 44.40 |
+| Four cores, 4.0 | 15.94 / 40.61 | 17.72 / 43.68 | 20.17 / 48.50 | 14.90 / 43.74 |
+| Old 2.4 | 13.68 / 37.69 | 16.07 / 41.45 | 19.28 / 46.46 | 14.60 / 41.44 |
+| Eight cores, 2.4 | 14.14 / 38.54 | 16.08 / 41.68 | 19.76 / 47.74 | 14.91 / 43.69 |
+| Four cores, 2.4 | 13.72 / 37.44 | 16.48 / 41.76 | 19.45 / 47.31 | 14.84 / 42.49 |
+| Old 1.6 | 11.94 / 35.79 | 14.29 / 39.64 | 18.74 / 45.48 | 14.46 / 41.20 |
+| Eight cores, 1.6 | 12.25 / 36.25 | 14.65 / 40.06 | 19.24 / 46.82 | 14.68 / 42.85 |
+| Four cores, 1.6 | 12.08 / 35.65 | 14.96 / 40.13 | 18.97 / 46.43 | 14.69 / 42.13 |
+| Old 0.8 | 8.87 / 31.52 | 11.37 / 35.82 | 17.65 / 43.54 | 13.33 / 36.49 |
+| Eight cores, 0.8 | 9.65 / 32.58 | 12.76 / 37.48 | 18.35 / 45.27 | 13.80 / 38.44 |
+| Four cores, 0.8 | 9.06 / 31.50 | 12.34 / 36.40 | 17.97 / 44.46 | 13.52 / 36.89 |
+| Old 0.4 | 6.72 / 28.35 | 8.46 / 32.11 | 16.27 / 41.16 | 11.64 / 33.23 |
+| Eight cores, 0.4 | 7.07 / 28.85 | 9.47 / 33.21 | 17.11 / 42.94 | 12.24 / 34.79 |
+| Four cores, 0.4 | 6.89 / 28.36 | 9.48 / 32.85 | 16.68 / 42.03 | 11.98 / 33.73 |
+
+- On `fast-pan`, the top rendition has 0.2 dB less PSNR than before. On four cores, that clip and `phone` were measured after a step down to `superfast`, at which `fast-pan` is up to 0.35 dB worse than before.
+- The median time from a segment's first frame until it is saved rose from 276 and 280 ms to 288 and 297 on eight cores (`phone` and `fast-pan`). On four it was 287 to 305 against 288 to 296. The cause was not traced; the encoders have fewer threads, and the cores are busier. The delay to the screen was not measured again.
+- The largest segment is 1.2 to 1.6 times the mean, and was 1.1 to 1.6.
+- Four busy loops that started beside a publisher on eight cores caused one step down, and no frame was lost.
+- Exports with changes of preset, and key-only, frozen and filled segments, decode to the same pictures in ffmpeg and OpenH264. ffmpeg's wrapper of OpenH264 loses a picture at most changes of size, as it did before.
+
 ## Each change by itself
 
 1,480 kbit/s of video, the share of the 1.6 rendition. The old 2.4 rendition has 12.39 / 35.28 and 19.53 / 45.55.
