@@ -24,7 +24,8 @@ Two of the four share their scene with a tuning clip. One setting, `aq-strength`
 
 ## Result
 
-**The target is met on two of the four check clips, and missed on the detailed ones.** One run each of `benchmarks/run picture`, on a shared Xeon host, with the three origins on the publisher's cores.
+**The target is missed.** Only `phone`, and only by PSNR, saves a third at every rendition in the table. The old 2.4 rendition needs 1.1 to 1.65 Mbit/s on the two smooth clips, and 2.1 to 2.4 on the two detailed ones.
+One run each of `benchmarks/run picture`, on a shared Xeon host, with the three origins on the publisher's cores.
 The Mbit/s at which the new ladder on eight cores matches an old rendition, interpolated, by SSIM / by PSNR:
 
 | Old rendition | `fast-pan` | `fixed-camera` | `phone` | `rendered-match` |
@@ -96,7 +97,7 @@ With `fast`; the chosen size is bold. Detail wants more lines, and blurred motio
 All renditions keep the source's frame rate: the packager needs equal frame counts, and a lower rate was not tried.
 Below 1 Mbit/s the sound has 64 kbit/s instead of 96, which gives the video of the 0.4 rendition 11 % more. That was chosen from the shares, without a listening test.
 
-## Why the low renditions cannot save a third
+## Why the low renditions rarely save a third
 
 The old 0.8 rendition has 7.98 / 30.06 and 16.46 / 40.87. With a quarter fewer bits:
 
