@@ -100,10 +100,11 @@ final class SupplyPlanner {
     boolean overloaded =
         Allocation.isAnyShed(zone.load().allocations())
             || load.redundancy * zone.delivery().quartileShare() < 1;
+    // A slow start only assumes that the channel is full, and a shared one takes requests well.
+    boolean starting = shared && zone.controller().slowStartShare() < 1;
     // Repair serves one generation, displaces window frames that serve all, and is repeated by
-    // heads
-    // that miss it. On a full channel, windows and top-ups serve the tail for less.
-    boolean toppedUp = !failing && (zone.hasSpatialReuse() || !overloaded);
+    // heads that miss it. On a full channel, windows and top-ups serve the tail for less.
+    boolean toppedUp = !failing && (zone.hasSpatialReuse() || !(overloaded || starting));
     int percent =
         Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, 10 * (int) (10 * spareShare * spareShare));
     return failing && load.neededShare < MAX_MEMBER_NEEDED_SHARE
