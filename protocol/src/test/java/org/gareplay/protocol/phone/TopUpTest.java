@@ -160,8 +160,10 @@ class TopUpTest {
     TestSegment missed = receiveSegment(3);
     network.runFor(400_000);
     List<TestSegment> window = List.of(missed, receiveSegment(20));
-    TestWindows.encodeSymbols(window, 20, new SplittableRandom(1)).forEach(phone::receiveFromHead);
-    network.runFor(1_450_000);
+    for (FrameBody.Data frame : TestWindows.encodeSymbols(window, 20, new SplittableRandom(1))) {
+      network.runFor(72_500);
+      phone.receiveFromHead(frame);
+    }
     assertThat(phone.listOutcomes()).endsWith(Outcome.KEY_ONLY);
     int requestCount = listRequestedCounts().size();
     phone.uplinkFilter = message -> message;

@@ -73,9 +73,7 @@ final class Fallback {
 
   /** After a miss, that takes a surplus of frames. */
   private boolean reliesOnWindows() {
-    return ladder.getBudget().isClosed()
-        && (!isCautious() || heads.getFrameRatio() > 1)
-        && heads.hasSentVideoAfter(timer.getNowUs() - ladder.getMaxWaitUs());
+    return ladder.areWindowsRepairing() && (!isCautious() || heads.getFrameRatio() > 1);
   }
 
   /** Returns {@code id} in the rendition to ask for. */

@@ -200,11 +200,16 @@ public final class Ladder {
     double waitShare =
         stalled
             ? SLOT_WAIT_SHARE + stagger * STAGGER_SHARE
-            : budget.isClosed() ? WINDOW_SLOT_WAIT_SHARE : SLOT_WAIT_SHARE;
+            : areWindowsRepairing() ? WINDOW_SLOT_WAIT_SHARE : SLOT_WAIT_SHARE;
     return deadlineUs
         - getTowerTimeoutUs()
         - transferUs
         - (long) (waitShare * playoutDelayUs.getAsLong());
+  }
+
+  /** Returns whether heads keep sending live video on a channel without feedback. */
+  boolean areWindowsRepairing() {
+    return budget.isClosed() && heads.hasSentVideoAfter(timer.getNowUs() - getMaxWaitUs());
   }
 
   /**

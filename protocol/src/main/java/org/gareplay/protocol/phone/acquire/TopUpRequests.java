@@ -131,8 +131,9 @@ final class TopUpRequests {
   /** Returns the transfer time of what the radio has left missing of the segments due next. */
   private long getLeadUs() {
     int byteCount = 0;
-    for (NeededSegment need : needs) {
-      if (need != needs.get(0) && timer.getNowUs() < getHalfTimeUs(need)) {
+    for (int index = 0; index < needs.size(); index++) {
+      NeededSegment need = needs.get(index);
+      if (index > 0 && timer.getNowUs() < getHalfTimeUs(need)) {
         break;
       }
       for (GenerationState generation : need.segment.generations) {
@@ -153,7 +154,7 @@ final class TopUpRequests {
     // If a miss cut short the time in which windows repair, it would cause more top-ups and misses.
     boolean stalled =
         need.outlook == Fallback.Outlook.UNLIKELY
-            || (need.outlook == Fallback.Outlook.DOUBTFUL && !ladder.getBudget().isClosed());
+            || (need.outlook == Fallback.Outlook.DOUBTFUL && !ladder.areWindowsRepairing());
     for (GenerationState other : need.segment.generations) {
       stalled |= !other.complete && other.need.stallCount > 0;
     }
