@@ -200,6 +200,33 @@ class DirectDownloadsTest {
         .isBetween(minMbps, maxMbps);
   }
 
+  @Test
+  void shouldFetchAnEarlierSegmentOfATopUpAndWaitForIt() {
+    TestSegment earlier = network.origin.captureSegment(LIVE_ID, 40_000, false);
+    TestSegment newest = storeSegment(LIVE_ID, 40_000);
+    long earlierId = earlier.getGeneration(1).id();
+    long newestId = newest.getGeneration(1).id();
+    downloaders.setLimits(10, 10);
+
+    downloads.addRequest(
+        nowUs,
+        TestHeads.createSession(0),
+        new UplinkMessage.SymbolRequest(
+            newest.getManifest().segment(),
+            List.of(new Deficit(earlierId, 3), new Deficit(newestId, 2)),
+            List.of(new Deficit(earlierId, 9), new Deficit(newestId, 9)),
+            false,
+            false));
+    assertThat(host.originFetches).contains(earlier.getManifest().segment());
+    catalogue.addGeneration(
+        nowUs, earlier.getGeneration(1), earlier.record(), earlier.contents().get(1));
+    serveRequests(TICK_US, false);
+
+    assertThat(phones.get(0).listDownlink(DownlinkMessage.Stripe.class))
+        .map(stripe -> stripe.symbols().size())
+        .containsExactly(3, 2);
+  }
+
   /** The key layer lacks 1 symbol beside windows, and 3 alone. */
   @ParameterizedTest
   @CsvSource({"417, 1, 2", "1083, 3, 0"})
