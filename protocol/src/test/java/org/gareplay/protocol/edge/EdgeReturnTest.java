@@ -111,6 +111,16 @@ class EdgeReturnTest {
   }
 
   @Test
+  void shouldQueueFewPingsBehindHandshakesThatOverloadBothEdges() {
+    network.edges.forEach(edge -> edge.connectDelayUs = 12 * SECOND_US);
+    TestPhone member = network.addMember();
+    runSeconds(14);
+
+    assertThat(member.listUplink(UplinkMessage.Ping.class)).hasSizeLessThan(10);
+    assertThat(member.getStatus().enrolled()).isTrue();
+  }
+
+  @Test
   void shouldNotCountASlowHandshakeAsTheLinksRoundTrip() {
     preferred.connectDelayUs = 3 * SECOND_US;
     TestPhone member = network.addMember();

@@ -154,12 +154,23 @@ public final class EdgeSelector {
   private void sendPings(boolean selectedToo) {
     probedAtUs = timer.getNowUs();
     for (int choice = 0; choice < getEdgeCount(); choice++) {
-      if (selectedToo || getEdgeId(choice) != edgeId) {
+      if ((selectedToo || getEdgeId(choice) != edgeId) && !hasQueuedMessage(getEdgeId(choice))) {
         sendTo(
             getEdgeId(choice),
             new UplinkMessage.Ping(timer.getNowUs(), getEdgeId(choice) == edgeId));
       }
     }
+  }
+
+  /**
+   * Returns whether a recent message of a phone without duty still waits for a handshake. Further
+   * pings would all arrive with it, at an edge that is already overloaded.
+   */
+  private boolean hasQueuedMessage(int targetId) {
+    long nowUs = timer.getNowUs();
+    return host.getConnectionState(targetId) == ConnectionState.ACCEPTED
+        && nowUs - heartbeatAtUs > FailoverBudget.LIMIT_US
+        && nowUs - queuedAtUsByEdgeId.getOrDefault(targetId, Times.NEVER_US) < CONNECT_TIMEOUT_US;
   }
 
   private void sendTo(int targetId, UplinkMessage message) {
