@@ -58,7 +58,8 @@ final class EdgeLink {
   }
 
   void sendMessage(long nowUs, byte[] message) {
-    if (channel != null && nowUs - unansweredSinceUs > RESPONSE_TIMEOUT_US) {
+    long timeoutUs = RESPONSE_TIMEOUT_US << Math.min(2, Math.max(0, failureCount - 1));
+    if (channel != null && nowUs - unansweredSinceUs > timeoutUs) {
       // Closing the TLS layer would wait for its last write.
       channel.pipeline().firstContext().close();
     }

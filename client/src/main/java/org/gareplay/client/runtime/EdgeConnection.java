@@ -77,9 +77,15 @@ final class EdgeConnection implements AutoCloseable {
     }
   }
 
-  /** Detects a silently broken path, which TCP would keep retrying for many minutes. */
+  /**
+   * Detects a silently broken path, which TCP would keep retrying for many minutes. The timeout of
+   * a first answer doubles with each failure, up to the idle timeout: an overloaded edge would
+   * otherwise finish only handshakes that their phones have given up.
+   */
   boolean isUnresponsive() {
-    return responsePending && System.nanoTime() - responsePendingSinceNs > RESPONSE_TIMEOUT_NS;
+    long timeoutNs =
+        RESPONSE_TIMEOUT_NS << (messageReceived ? 0 : Math.min(2, previousFailureCount));
+    return responsePending && System.nanoTime() - responsePendingSinceNs > timeoutNs;
   }
 
   ConnectionState getState() {
