@@ -6,9 +6,11 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -48,6 +50,7 @@ final class EdgeMetrics {
               stream -> stream.playback().computeMotionShare()));
 
   private final MeterRegistry registry;
+  private final Set<String> counterNames = new HashSet<>();
   private final Map<String, List<Meter>> metersByStream = new HashMap<>();
   private volatile EdgeReport report;
 
@@ -93,6 +96,9 @@ final class EdgeMetrics {
     metersByStream.keySet().retainAll(names);
     names.forEach(name -> metersByStream.computeIfAbsent(name, this::registerStream));
     for (String name : latestReport.status().counters().keySet()) {
+      if (!counterNames.add(name)) {
+        continue;
+      }
       FunctionCounter.builder(
               PREFIX + name,
               this,

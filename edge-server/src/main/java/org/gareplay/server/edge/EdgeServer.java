@@ -216,6 +216,7 @@ public final class EdgeServer implements AutoCloseable {
     HttpService http = new HttpService(address, options.keys(), javalin -> {});
     httpService = http;
     phoneMeters.add(http.getRegistry());
+    Objects.requireNonNull(phones).registerGauges();
     EdgeMetrics metrics = new EdgeMetrics(http.getRegistry(), getReport());
     http.getRoutes().before("/metrics", context -> metrics.updateMeters(getReport()));
     http.getRoutes()

@@ -48,8 +48,9 @@ public final class PhoneServer implements AutoCloseable {
       int messagesPerSecond,
       int queuedBytes,
       Duration idleTimeout) {
+    /** The phones of a whole sector may be unenrolled at once, and must not evict each other. */
     public static final Limits DEFAULT =
-        new Limits(8192, 4096, 50, 500, 4 << 20, Duration.ofSeconds(60));
+        new Limits(10_000, 4096, 50, 500, 4 << 20, Duration.ofSeconds(60));
   }
 
   /**
@@ -86,14 +87,6 @@ public final class PhoneServer implements AutoCloseable {
     this.options = options;
     this.registry = registry;
     this.handler = handler;
-    Gauge.builder("gareplay.edge.connections", connectionsByPhone, Map::size)
-        .description("Open connections of phones")
-        .tag("state", "enrolled")
-        .register(registry);
-    Gauge.builder("gareplay.edge.connections", unenrolled, Set::size)
-        .description("Open connections of phones")
-        .tag("state", "unenrolled")
-        .register(registry);
     int threadCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1));
     workers = EventLoops.createPacedGroup("phone-io", threadCount);
     handshakeWorkers = EventLoops.createGroup("phone-tls", (threadCount + 1) / 2);
@@ -112,6 +105,18 @@ public final class PhoneServer implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Adds the numbers of connections to the registry. */
+  public void registerGauges() {
+    Gauge.builder("gareplay.edge.connections", connectionsByPhone, Map::size)
+        .description("Open connections of phones")
+        .tag("state", "enrolled")
+        .register(registry);
+    Gauge.builder("gareplay.edge.connections", unenrolled, Set::size)
+        .description("Open connections of phones")
+        .tag("state", "unenrolled")
+        .register(registry);
   }
 
   public int getPort() {
