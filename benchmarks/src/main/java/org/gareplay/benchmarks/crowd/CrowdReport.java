@@ -43,6 +43,7 @@ final class CrowdReport {
   /** Returns whether all limits are met. */
   boolean printFigures(List<Fault> faults) {
     Period run = checker.getRun();
+    checker.requireCompleteHistories();
     Optional<Period> rush = checker.findRush();
     List<Phase> phases = listPhases(run, rush, faults);
     System.out.printf(
@@ -50,7 +51,6 @@ final class CrowdReport {
         venue.blocks().size() * CrowdVenue.PHONES_PER_BLOCK,
         venue.edges().size(),
         CameraWorker.CAMERA_COUNT);
-    report.checkCount("blocks without one complete history", checker.countIncompleteBlocks(), 0);
     report.checkCount("failed cameras", checker.countFailedCameras(), 0);
     report.checkLimit("enrolment of all phones, s", checker.getEnrolmentS(), MAX_ENROLMENT_S);
     printActivity(new Period("enrolment", run.startUs(), phases.get(0).startUs));

@@ -121,6 +121,16 @@ final class HistoryChecker {
         .count();
   }
 
+  /** Throws unless every generator has ended, because all other figures would be wrong. */
+  void requireCompleteHistories() {
+    long cameraHistoryCount = streamEvents(Kind.CAMERAS_ENDED).count();
+    if (cameraHistoryCount != 1 || countIncompleteBlocks() > 0) {
+      throw new IllegalArgumentException(
+          "found %d complete histories of the cameras, and %d blocks without exactly one; wait until every generator has exited"
+              .formatted(cameraHistoryCount, countIncompleteBlocks()));
+    }
+  }
+
   /** Counts all cameras as failed unless their history is complete. */
   long countFailedCameras() {
     return streamEvents(Kind.CAMERAS_ENDED)

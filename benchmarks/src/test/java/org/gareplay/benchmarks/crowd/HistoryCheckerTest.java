@@ -102,6 +102,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void refusesUnfinishedHistoryOfTheCameras() {
+    assertThatIllegalArgumentException().isThrownBy(createChecker()::requireCompleteHistories);
+    addEvent(4000, Kind.CAMERAS_ENDED, 0, 0, 0);
+    createChecker().requireCompleteHistories();
+  }
+
+  @Test
   void refusesHistoriesOfTwoRuns() {
     addEvent(0, Kind.SCHEDULED, 0, 80, 0);
     addEvent(1000, Kind.SCHEDULED, 0, 80, 0);
