@@ -98,13 +98,26 @@ Each row is one run of the small seeds, against the leases of the same day's bas
 - **Spreading a recoded share over 720 ms** did not help lone heads that resume after a cut, and was removed.
 - **Wrong guess:** that detection at 360 ms would leave the supply enough time. Where the tower is starved or the scene is quiet, the start is early and the share still too small.
 
+## Later results
+
+[Starts that preceded their loss](bugs/bug-start-before-the-loss.md) are fixed, and so is the change of edge. The 102 seeds above were then run in shortened form, with `--payload count`:
+
+| Build | Seeds with a late failover | Late: detection | Late: supply | False takeovers | `played_mbps` | `motion_share` |
+|---|---|---|---|---|---|---|
+| 9d7ee393, with those fixes | 6 | 4 | 5 | 121 | 2.395 | 0.925 |
+| With the [strength survey](strong-heads.md) | 4 | 4 | 4 | 106 | 2.453 | 0.920 |
+| e562dea2, which also has a new window code and capacity | 4 | 2 | 7 | 101 | 2.513 | 0.931 |
+
+Which seeds are late changes with every build, except 521229, whose tower has 1.1 Mbit/s. The targets are still missed: no miss of detection, a fifth of the false takeovers, and 2,800 lines. The code has about 4,800.
+
+`AudienceMeter` alternated between 0.45 and 0.9 for a true 0.5, because a sample ended in the middle of a burst, and then held only the standbys that had reported during it. It now ends 500 ms after it has enough frames.
+
 ## Next steps
 
-1. **A head that fails while its block changes its edge.** `RelayFaultTest.headsThatPauseDuringAChangeOfEdge_areReplacedWithinOneSecond` has one late head. In the last trace the old edge
-   saw both losses after 320 ms, but its standbys had left, and the new edge waited until a third head had moved. The report between edges should name the lost senders, so that the new edge starts for them at once.
-2. **A block's only phone that resumes after a cut** sends too little in its first second (`EnvelopeTest.sparseVenueRecoversInTime`).
-3. **Surplus heads** are appointed before the first census, and dropped two seconds later. That was a third of the false takeovers in one run.
-4. **`AudienceMeter`** alternates between 0.45 and 0.9 for a true 0.5 when its samples lock to bursts of video. Two changes of the sample's length failed; pooling the frames of two samples was not tried.
+1. **A pause of all phones during a handover** (520546 at e562dea2) loses six senders. All resume, but the former head gets no stripes, so only five start again.
+2. **Edges that cannot reach each other** each keep heads for one block, and the one without standbys is late (520110).
+3. **A stand-in hides a later crash from the standbys.** The edge tells them that a replaced sender has just served, so their own start comes late if its appointee stalls.
+4. **Surplus heads** are appointed before the first census, and dropped two seconds later. That is half of the false takeovers in the small seeds.
 
 ## The model that came first
 

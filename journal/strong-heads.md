@@ -44,7 +44,7 @@ Paired runs against 9d7ee393, on seeds and venues that tuned nothing, with `--pa
 | `wide-cluster.json` with match day's phones | 3.63, 4.05 | 0.898, 1 | 771, 191 (p50) | 235, 129 | 9, 11 |
 | `shadowed-members.json` | 3.80, 3.86 | 0.940, 0.955 | 514, 545 (p50) | 0, 0 | 7, 7 |
 
-An earlier build changed 101 small campaign seeds by -0.014 ± 0.040 Mbit/s and -0.004 ± 0.005 of motion.
+On 102 small campaign seeds it changed the bitrate by +0.06 ± 0.04 Mbit/s, and the motion by -0.005 ± 0.004. Seed 520006 lost most, 1.5 Mbit/s and 0.18, and was not traced.
 
 - **Wrong guess:** that counting senders instead of blocks would measure body loss to 0.3 dB, and spare most probes. A loaded bowl is limited by interference, where body loss hides few senders:
   the count falls by 0.3 dB per dB, with an error of 1 dB. For the same reason a probe's level contains three quarters of the body loss, so the probe does nearly all the work. The count remains for radios without signal strengths.

@@ -25,3 +25,5 @@ with tests over several seeds.
 
 **After that redesign** (22d181c2), the three tests and the quiet scene pass, except seed 90817 (`sparseVenueRecoversInTime`), which passed with the new controller and fails again with the roster.
 `headsThatPauseDuringAChangeOfEdge` has failed since the allocator, with two late heads before the roster and one after it, and is expected to fail again, as at da272c7e.
+
+Both marks are removed since dbca700a: [the causes](bug-start-before-the-loss.md).

@@ -31,7 +31,7 @@ and they expire before they leave the head.
 - A tower link that is cut during a stall, after that stall's stand-in has started, gets no further start. The edge cannot tell it from an earlier cut. The cluster keeps five senders.
 - While no edge serves a block, its standbys do not watch a stand-in that no edge has listed, and cannot tell a cut tower link. A new edge can also appoint a phone whose radio failed at the old one.
   The property test with a failed edge therefore spares stand-ins, and allows 2 s for a cut link. Of 250 further runs, 2 were late; none of 250 without a failed edge.
-- A standby whose link stalls just as it is appointed for such a crash delays the start: once in about 10,000 failovers of the grid, by 120 ms.
+- A standby whose link stalls just as it is appointed for such a crash delays the start: twice in about 13,000 failovers of the grid, by up to 120 ms.
 
 A new head sends the lost head's oldest stripes first, which no phone may need. That made 9 of about 10,000 starts late, because the grid's cycle was just below the 250 ms from which a new head also sent new video out of turn.
-Without that threshold, two runs had no late failover among 2,160. It is now 100 ms.
+Without that threshold, two runs had no late failover among 2,160. It is now 100 ms, and a further run had one of 1,080, of the kind above.
