@@ -165,7 +165,7 @@ public final class PictureBenchmark {
       output.write(flv, 0, FLV_HEADER_BYTES);
       for (int offset = FLV_HEADER_BYTES; offset < flv.length; ) {
         int tagBytes = FLV_TAG_OVERHEAD_BYTES + (fields.getInt(offset) & 0xffffff);
-        long timestampMs = fields.getInt(offset + 4) >>> 8;
+        long timestampMs = Integer.toUnsignedLong(fields.getInt(offset + 4)) >>> 8;
         TimeUnit.NANOSECONDS.sleep(startNs + 1_000_000 * timestampMs - System.nanoTime());
         output.write(flv, offset, tagBytes);
         offset += tagBytes;
