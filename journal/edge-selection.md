@@ -29,6 +29,31 @@ Each row of `EdgeReturnTest` gives handshakes a cost in virtual time; five of it
 - I took the members that moved twice around a restart for flapping. A trace of each phone's moves showed that most had noticed the kill late, in the next period, because of their inflated timeouts.
 - 40,000 handshakes for 5,000 phones looked like a bug in moving channels between threads. On three cores, compiler threads had starved the generator, which closed each connection after 15 s without an answer.
 
+## Collapse of a cold enrolment
+
+On hosts without spare cores, an enrolment did not only take longer: it fed itself. Hosts had tens of thousands of sockets in TIME_WAIT, and some phones never enrolled. Reading found three loops, and each got a change:
+
+| Loop | Change |
+|---|---|
+| After 5 s, a phone searches, and queued three pings a second behind each of its two handshakes. They arrived together. | Off duty, it queues one per 5 s: 8 instead of 53 in `EdgeReturnTest`. |
+| A phone closed a connection after 15 s without an answer, so a longer queue discarded every handshake in it. | The timeout of a first answer doubles with each failure, up to 60 s. It has no test of its own. |
+| Above 8,192 unenrolled connections, an edge closed the oldest. A searching sector has 10,000 at each edge. | The limit is 10,000. |
+
+All seven processes on two cores, one run each; the third change plays no part at these sizes:
+
+| Phones | Build | Enrolment, s | Phones without an edge after 110 s | Longest gap after 60 s, ms | Connections opened |
+|---|---|---|---|---|---|
+| 2,500 | Before | 79 | 0 | 6,963 | 7,686 |
+| 2,500 | After | 55 | 0 | 1,514 | 8,494 |
+| 4,000 | Before | Incomplete | 2,578 | 8,511 | 25,605 |
+| 4,000 | After | Incomplete | 429 | 7,884 | 24,007 |
+
+**This suggests a quicker recovery, and is no cure.** Phones reconnect as often as before, and move more often during the enrolment. In such a run, compiler threads take half of an edge's CPU time. Not tried:
+
+- A Leave has no answer, so a phone that returns after 15 s closes its healthy connection and pays another handshake.
+- Pings on established connections keep their rate however long the round trip is, so an overload raises the load.
+- An edge could limit its concurrent handshakes, and could compile its code on synthetic phones before it listens.
+
 ## Costs and what is left
 
 - With 50 blocks per edge, the last one returns after 15 s. A member that has left by mistake for over 1 s waits as long, and for up to two of its status intervals.
