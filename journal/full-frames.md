@@ -59,7 +59,7 @@ With four cameras a frame has 1.8 records. The copies now span a cycle instead o
 Cost: a record that shares a transmission leaves at the rate of the video, not at the control rate. Answers to requests still go alone at the control rate.
 A phone stops at the first bad signature in a frame, so a forged frame costs one verification, as before.
 
-## The cost per segment was mostly repair
+## Repair of tiny generations
 
 The cheaper records raised the stands' capacity by 4 %, and two of five seeds then failed at their new load (one before). Both had a median delivery above 0.55, where feedback stayed open on a full channel.
 Repair then took a quarter of the video frames. It serves one tiny generation, has two spare frames, is repeated by heads that miss it, and displaces the window frames that serve every phone.
@@ -71,8 +71,8 @@ Four cameras at 20 MHz; Mbit/s and motion share:
 | Open; 6, before the record frames | 1.59, 0.9994; 1.41, 1 | | |
 | Open; 6 | 1.77, 0.9987; 1.57, 0.9994 | 2.20, 0.995 | 2.04, 0.9942 |
 | Open; 2 | | 2.01, 0.977 | 2.25, 0.9956 |
-| Closed; 6 | 1.98, 1; 1.68, 1 | | |
-| **Closed; 4** | | 2.49, 0.995 | 2.77, 0.9997 |
+| **Closed; 6** | 1.98, 1; 1.68, 1 | | 2.68, 0.9997, with the later window and heads |
+| Closed; 4 | | 2.49, 0.995 | 2.77, 0.9997 |
 | Closed; 2 | 2.43, 1; 2.08, 1 | 2.43, 1 | 2.82, 0.9987 |
 
 Two symbols gain little over four with a goal, and lengthen the p99 wait from 1,038 to 1,312 ms.
@@ -88,9 +88,25 @@ The goal family with the same record frames, before → after closing feedback a
 | 900001; 2 s | 1.97 → 1.85 | 0.939 → 0.943 | |
 | 900002, 900006, 900010; 1 s | 3.27, 1.51, 1.84 → 3.19, 1.89, 1.86 | 0.994, 0.981, 0.996 → 0.987, 0.983, 0.978 | |
 
-At 1 s the windows are short, and the budget's reserve keeps feedback open. So the cost rises to six symbols there, which gives the earlier histories of 900002 and 900010 again.
+At 1 s the windows are short, and the budget's reserve keeps feedback open. Six symbols give the earlier histories of 900002 and 900010 again.
 On another seed, those two venues had been no worse with four: 0.947 → 0.995 and 0.994 → 0.993.
 `basic-rate.json` with 300 phones, `radio-overload.json` and `shadowed-members.json` are no worse on one seed.
+
+### Four symbols lost
+
+Four symbols were on main from 2e5ba5ae, and are reverted. The narrow stands had hidden their cost: a wide stand is near its top renditions, so 4 % more load buys 1 % more bitrate.
+Full `goal-stand.json`, seeds 21 to 23, with the later window and heads:
+
+| Symbols; share of the airtime | Mbit/s | Motion | Wait p99, ms | Clip start p95, ms | Tower peak, Mbit/s | 20 MHz stand with a goal |
+|---|---|---|---|---|---|---|
+| 4; 90 % | 3.81, 3.84, 3.78 | 0.9989, 0.9999, 0.9995 | 1,466, 1,288, 1,380 | 758, 499, 944 | 52, 54, 51 | |
+| 4; 86.5 % | 3.79, 3.77, 3.78 | 0.9995, 0.9998, 0.9994 | 1,237, 1,008, 1,252 | 496, 420, 607 | 52, 51, 44 | 2.79, 1 |
+| **6; 90 %** | 3.78, 3.80, 3.75 | 1, 0.9999, 0.9993 | 964, 933, 1,347 | 299, 275, 630 | 43, 42, 48 | 2.68, 0.9997 |
+
+So a camera still reserves 0.35 Mbit/s on a stand. With six to eight cameras at 20 MHz, closed feedback and four symbols together had gained 27 to 30 %; the part of the symbols was not separated.
+A reserve that shrinks as the renditions fall may recover it.
+
+The closed feedback also had a bug: the slow start inflates the needed share, so an idle channel was closed at a cold start. Only the coordinator's tests and three simulation classes had run before it landed, and the phones' tests found it.
 
 ## Not built
 

@@ -14,11 +14,11 @@ final class AirtimeBudget {
   private static final double MAX_DELAY_RESERVE = 0.24;
 
   /**
-   * Whatever its size, a segment costs about four symbols more: half a symbol of padding in each of
-   * two generations, one of surplus on the key layer, and two against the variation of loss over a
-   * few frames. Records are measured instead. See journal/full-frames.md.
+   * Whatever its size, a segment costs about six symbols more: the padding and margins of two
+   * generations. Four gain 1 to 4 % of the bitrate, but lengthen the waits at a goal by a quarter.
+   * See journal/full-frames.md.
    */
-  static final double SEGMENT_OVERHEAD_KILOBITS = 4 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
+  static final double SEGMENT_OVERHEAD_KILOBITS = 6 * 8e-3 * AirtimePlan.SYMBOL_BYTES;
 
   /**
    * Concurrent senders spread the deliveries widely, so the phones that the tower tops up lack only
@@ -34,8 +34,8 @@ final class AirtimeBudget {
    */
   static double getGoodputKbps(
       Delivery delivery, double airtimeKbps, boolean spatialReuse, ZoneDemands demands) {
-    double delayShortfall = Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
-    double reserveShare = MAX_DELAY_RESERVE * delayShortfall;
+    double reserveShare =
+        MAX_DELAY_RESERVE * Math.max(0, 1 - demands.playoutDelayMs() / FULL_SHARE_DELAY_MS);
     double reliableKbps = delivery.reliableShare() * airtimeKbps;
     double recentKbps = delivery.recentShare() * reliableKbps;
     double weakKbps = delivery.weakShare() * reliableKbps;
@@ -47,8 +47,6 @@ final class AirtimeBudget {
             .mapToDouble(stream -> 1000.0 / stream.format().segmentMs())
             .sum();
     double meanKbps = (SHARED_MEDIUM_SHARE - reserveShare) * weakKbps;
-    // A short delay shortens the windows, over which loss averages out.
-    double overheadKbps = (1 + delayShortfall) * segmentRate * SEGMENT_OVERHEAD_KILOBITS;
-    return Math.max(1, Math.min(recentKbps, meanKbps - overheadKbps));
+    return Math.max(1, Math.min(recentKbps, meanKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
   }
 }

@@ -15,13 +15,13 @@ class AirtimeBudgetTest {
   /** The weakest phones receive 10 Mbit/s on average. */
   @ParameterizedTest
   @CsvSource({
-    "0.25, false, 1, 2000, 2000, 8977",
-    "0.25, false, 4, 200, 2000, 8078",
-    "0.25, false, 4, 200, 3000, 8078",
+    "0.25, false, 1, 2000, 2000, 8965",
+    "0.25, false, 4, 200, 2000, 7618",
+    "0.25, false, 4, 200, 3000, 7618",
     "0.25, false, 4, 200, 1000, 6418",
     "0.25, true, 4, 200, 2000, 9500",
     "0.27, true, 4, 200, 1000, 8800",
-    "0.27, false, 4, 200, 2000, 8078",
+    "0.27, false, 4, 200, 2000, 7618",
     "0.1, false, 4, 200, 2000, 4000"
   })
   void shouldDeductSegmentsAndShortDelayAndFollowLastSecond(

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
@@ -111,27 +113,22 @@ class StreamAllocatorTest {
     assertThat(listRenditions(venue, 1)).isEqualTo(expected);
   }
 
-  /** Only a capacity within the noise of a threshold may cross it late, and then stays above. */
-  @Test
-  void shouldNotFlapUnderNoisyDeliveryAndAudiences() {
-    int riseCount = 0;
-    for (int percent = 50; percent <= 70; percent++) {
-      SyntheticVenue venue = createVenue();
-      SplittableRandom random = new SplittableRandom(1);
-      for (int step = -100; step < 300; step++) {
-        List<Integer> previous = listRenditions(venue, 0);
-        double previousKbps = venue.getSchedule().getZone(0).load().kbps();
-        List<Integer> counts = random.ints(3, 46, 54).boxed().toList();
-        venue.viewerCounts = block -> counts;
-        venue.setDelivery(percent / 100.0 * random.nextDouble(0.98, 1.02));
-        venue.runFor(SECOND_US / 5);
-        if (step > 0 && !listRenditions(venue, 0).equals(previous)) {
-          assertThat(venue.getSchedule().getZone(0).load().kbps()).isGreaterThan(previousKbps);
-          riseCount++;
-        }
+  @ParameterizedTest
+  @CsvSource({"0.5", "0.55", "0.6", "0.65", "0.7"})
+  void shouldNotFlapUnderNoisyDeliveryAndAudiences(double share) {
+    SyntheticVenue venue = createVenue();
+    SplittableRandom random = new SplittableRandom(1);
+    Set<List<Integer>> seen = new HashSet<>();
+    for (int step = -100; step < 300; step++) {
+      List<Integer> counts = random.ints(3, 46, 54).boxed().toList();
+      venue.viewerCounts = block -> counts;
+      venue.setDelivery(share * random.nextDouble(0.98, 1.02));
+      venue.runFor(SECOND_US / 5);
+      if (step >= 0) {
+        seen.add(listRenditions(venue, 0));
       }
     }
 
-    assertThat(riseCount).isLessThanOrEqualTo(1);
+    assertThat(seen).hasSize(1);
   }
 }
