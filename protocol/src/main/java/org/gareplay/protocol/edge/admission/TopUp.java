@@ -50,7 +50,7 @@ final class TopUp {
     if (!cached && stream != null && nowUs == receivedAtUs) {
       // The request names only its newest segment.
       int earlierCount = directory.playoutDelayMs() / stream.format().segmentMs();
-      for (int age = Math.min(earlierCount, newest.number()); age > 0; age--) {
+      for (int age = 1; age <= Math.min(earlierCount, newest.number()); age++) {
         catalogue.prefetchSegment(nowUs, newest.withNumber(newest.number() - age));
       }
     }
