@@ -52,7 +52,10 @@ final class AudienceMonitor {
   }
 
   void onHeartbeat(long nowUs, Candidate reporter, Heartbeat heartbeat) {
-    if (reporter.getDuty() == Duty.STANDBY && reporter.isReceiving()) {
+    // A standby that has left the block would make the heads that have stayed seem isolated.
+    if (reporter.getDuty() == Duty.STANDBY
+        && reporter.isReceiving()
+        && !reporter.session.isDisplaced()) {
       addStandbyReport(nowUs, reporter.session.phoneId, heartbeat);
     }
     for (Head head : heads) {
