@@ -80,7 +80,9 @@ final class Failover {
     long silenceUs = nowUs - detector.getHeardAtUs();
     boolean lacking = silenceUs > SILENCE_US && silenceUs < TRIAL_US && !roster.heads.isEmpty();
     for (Term term : roster.terms.toArray(new Term[0])) {
-      if (roster.needsStart(term) && (term.isActive() || !ownedElsewhere)) {
+      // While this edge was cut off, the other one has watched the senders.
+      boolean current = term.isActive() && term.verdictSinceUs >= detector.getResetAtUs();
+      if (roster.needsStart(term) && (current || !ownedElsewhere)) {
         lacking |= !tryStart(nowUs, term, targetCount);
       } else if (!term.overdue
           || term.loss != Loss.NONE
