@@ -34,6 +34,9 @@ Its capacity was 3.43 Mbit/s at 10 s and 3.90 at 21 s, as the heads improved.
 
 Wrong guess: that the controller alone kept match day from 3.2. The first row shows that it was right to refuse it.
 
+Three random venues of 400 to 630 phones with reuse and faults (campaign seeds 700035 and 700043, and goal seed 700003) each lost 0.003 to 0.004 of motion on a first seed, before the window's change.
+With it, on nine paired seeds of 40 s, the old and new budgets gave 2.22 and 2.26 Mbit/s at 0.9958 and 0.9963: no difference beyond the noise.
+
 ## A closed loop lost
 
 Commit c60b7a95 adds an integrator, which raises the capacity by up to 13 % while the load is near it and few phones need top-ups. With a target of 4 % of the phones:
