@@ -54,6 +54,24 @@ Reports grow linearly: 5 bytes per phone, five times a second, or 20 Mbit/s at t
 Schedules grew with the square, since each edge got every block: about 13 kB to each of 168 edges, or 87 Mbit/s from the origin. They now list only the changed blocks, and an edge that lacks the previous one asks for all.
 Phone counts still change while fans arrive, and reach every edge.
 
+## Full files
+
+One run each on seed 21, with `--payload count`. "Before" is 98d618df. "After" is 00809df1 with the strength survey just before it was merged, so it includes the window and the record bundles, and lacks their later fixes.
+
+| | Mbit/s | Motion; worst cluster | Wait p50; p99, ms | Clip start p95, ms; `clip_mbps` | Tower peak |
+|---|---|---|---|---|---|
+| `goal-bowl.json`, 36 s: before | 1.63 | 0.9918; 0.926 | 501; 1,768 | 2,279; 1.33 | 82 |
+| After | 2.58 | **0.9932; 0.906** | 590; 1,849 | 2,650; 2.44 | 60 |
+| `arena-20mhz.json`, 200 ms segments, scored from 10 to 14 s: before | 2.76 | 1; 1 | 313; 998 | | 15 |
+| After | **2.40** | 1; 1 | 160; 795 | | 18 |
+
+`goal-stadium.json` did not finish 30 s within the 530 s allowed: before reached 19 s, and after 27.5 s. It has no full-size figure.
+
+- **The bowl's capacity is too high for four cameras.** With strong heads it reached 6.7 Mbit/s, and a load of 6.4 missed segments from 17 s, before the goal. Two failures then left 4.3.
+  The wedge failed at the same load. A margin of 10 instead of 5 % would hold the load at 6.0, but delay match day's rise to 3.2 by about 2 s. It is not tried.
+- **The 20 MHz bowl starts more slowly.** Its weakest phones received about 0.20 of the frames until 10 s, and 0.25 at 17 s, when the capacity reached 3.36. The wedge, without the survey, had 0.26 from 4 s.
+  The survey's probes and handovers are the likely cause, and a shortened reuse distance is possible. It is not traced.
+
 ## Open
 
 - One zone has one rendition, so a weak stand in a continuous bowl still sets the rate of all.
