@@ -16,6 +16,9 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [A radio that selects each frame's rate](injection-radio.md)
 - [One long frame instead of an aggregate](long-frames.md)
 - [A radio controller with an airtime budget](radio-controller.md)
+- [Slots as staggered lanes, chosen by a coverage model](slot-planner.md)
+- [The capacity under spatial reuse](reuse-capacity.md)
+- [Full transmissions, and what a segment really costs](full-frames.md)
 
 ## Bitrate and the tower
 
@@ -27,6 +30,8 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Keeping the fan page off the tower](fan-page-tower-load.md)
 - [One allocator by audience-weighted utility](utility-allocator.md)
 - [The window, the tower's supply and the top-ups](top-ups.md)
+- [The window and the top-ups in a full bowl](window-and-top-ups.md)
+- [The bowl: model against product](bowl-ledger.md)
 
 ## Network coding
 
@@ -81,7 +86,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [The fan page when things change under it](fan-page-states.md)
 - [The Android app](android-app.md)
 - [Packing finished segments](packed-segments.md)
-- [The cost of a received frame, and batches that were reverted](frame-batches.md)
+- [The cost of a received frame, and batches](frame-batches.md)
 - [HLS through camera pauses and format changes](hls-pauses-and-format-changes.md)
 - [Changing a moment's angle on the page](moment-angles-on-the-page.md)
 - [An Android library with a club's branding](android-library.md)
@@ -100,6 +105,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [The origin finds dropped video in capture times](dropped-video.md)
 - [Uploads are stored first, and transcoded after approval](uploads-stored-first.md)
 - [Track changes in live HLS, RTP and MPEG-PS](live-track-changes.md)
+- [Picture per bit](picture-per-bit.md)
 
 ## Origin and edges
 
@@ -117,6 +123,8 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Sixteen cameras for 200 edges](origin-fan-out.md)
 - [Fans' cuts travel over the edge session](fan-cuts.md)
 - [A compacted log beside the log](log-compaction.md)
+- [A crowd on several hosts](crowd-on-several-hosts.md)
+- [100,000 sessions on several hosts](crowd-on-hosts.md)
 
 ## Access
 
@@ -150,6 +158,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Baselines](baselines.md)
 - [Where the time goes](time-budget.md)
 - [The simulator's serial phase](serial-phase.md)
+- [Less inlining for simulations](jit-inlining.md)
 
 ## Tests and measurements
 
@@ -164,6 +173,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Runs on separate machines](multi-machine-runs.md)
 - [The goal rush in real time](goal-rush-in-real-time.md)
 - [An independent test of the fixes](independent-test-of-fixes.md)
+- [The promise check after the redesign](promise-check-goal.md)
 
 ## Code and build
 
