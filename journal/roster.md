@@ -117,7 +117,9 @@ Which seeds are late changes with every build, except 521229, whose tower has 1.
 1. **A pause of all phones during a handover** (520546 at e562dea2) loses six senders. All resume, but the former head gets no stripes, so only five start again.
 2. **Edges that cannot reach each other** each keep heads for one block, and the one without standbys is late (520110).
 3. **A stand-in hides a later crash from the standbys.** The edge tells them that a replaced sender has just served, so their own start comes late if its appointee stalls.
-4. **Surplus heads** are appointed before the first census, and dropped two seconds later. That is half of the false takeovers in the small seeds.
+4. **A cycle of 500 ms with one frame per turn.** A replacement often holds no video that its block still needs. It is now sent the last cycle's records, without which it could not recode what it had heard.
+   That fixed the traced case, but 12 other seeds of that venue still have 5 late failovers of 556, against 6.
+5. **Surplus heads** are appointed before the first census, and dropped two seconds later. That is half of the false takeovers in the small seeds.
 
 ## The model that came first
 

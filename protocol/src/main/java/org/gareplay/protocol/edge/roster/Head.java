@@ -30,6 +30,9 @@ public final class Head {
   /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
   public boolean supplied;
 
+  /** Whether it has started for a loss, and has not been sent the newest records yet. */
+  public boolean lacksRecords;
+
   /** Stripes sent before this time have been transmitted and heard, or given to other heads. */
   public long transmittedUpToUs;
 

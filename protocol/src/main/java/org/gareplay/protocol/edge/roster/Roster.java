@@ -138,6 +138,7 @@ final class Roster {
         term -> term.successor = term.successor == head.candidate ? null : term.successor);
     Term term = new Term(head, State.STAND_IN, position);
     term.predecessor = predecessor;
+    head.lacksRecords = predecessor != null && (predecessor.overdue || !predecessor.isWorking());
     terms.add(term);
     senders.add(head);
     if (positions.get(position).holder == null) {
