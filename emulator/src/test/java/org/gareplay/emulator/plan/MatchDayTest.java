@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +121,7 @@ class MatchDayTest {
             scenario, SimulationOptions.createDefault(directory.resolve("out"), 1), counter);
     // The whole crowd has top-up slots for 22 of 285 members, and a sampled member represents 19.
     // Without the sample filter, all 15 members get top-ups at once.
-    assertThat(Collections.max(counter.memberCounts)).isBetween(1, 4);
+    assertThat(counter.countPeakMembers()).isBetween(1, 4);
     return report;
   }
 
@@ -129,11 +129,9 @@ class MatchDayTest {
   private static final class TopUpCounter extends InterceptingPlugin {
     private static final long WINDOW_US = 1_000_000;
 
-    /** At each top-up, the number of members that have had one within {@link #WINDOW_US}. */
-    final List<Integer> memberCounts = new ArrayList<>();
+    private record Delivery(long sentAtUs, int phoneId, int quota) {}
 
-    private final Map<Integer, Long> stripeTimesUs = new HashMap<>();
-    private final Map<Integer, Long> topUpTimesUs = new HashMap<>();
+    private final List<Delivery> deliveries = new ArrayList<>();
 
     @Override
     public PhoneNode createPhone(
@@ -149,22 +147,32 @@ class MatchDayTest {
             if (method.getName().equals("onTowerMessage")
                 && DownlinkMessage.parseMessage((byte[]) arguments[2])
                     instanceof DownlinkMessage.Stripe stripe) {
-              countStripe(config.ticket().phoneId(), stripe);
+              deliveries.add(
+                  new Delivery(stripe.edgeTimeUs(), config.ticket().phoneId(), stripe.quota()));
             }
           });
     }
 
-    private void countStripe(int phoneId, DownlinkMessage.Stripe stripe) {
-      long nowUs = stripe.edgeTimeUs();
-      stripeTimesUs.values().removeIf(timeUs -> nowUs - timeUs > WINDOW_US);
-      topUpTimesUs.values().removeIf(timeUs -> nowUs - timeUs > WINDOW_US);
-      if (stripe.quota() > 0) {
-        stripeTimesUs.put(phoneId, nowUs);
-        topUpTimesUs.remove(phoneId);
-      } else if (!stripeTimesUs.containsKey(phoneId)) {
-        topUpTimesUs.put(phoneId, nowUs);
-        memberCounts.add(topUpTimesUs.size());
+    /** Returns the most members that were sent a top-up within {@link #WINDOW_US}. */
+    int countPeakMembers() {
+      // The tower delays each phone differently, so deliveries are not in the order of sending.
+      deliveries.sort(Comparator.comparingLong(Delivery::sentAtUs));
+      Map<Integer, Long> stripeTimesUs = new HashMap<>();
+      Map<Integer, Long> topUpTimesUs = new HashMap<>();
+      int peakCount = 0;
+      for (Delivery delivery : deliveries) {
+        long nowUs = delivery.sentAtUs();
+        stripeTimesUs.values().removeIf(timeUs -> nowUs - timeUs > WINDOW_US);
+        topUpTimesUs.values().removeIf(timeUs -> nowUs - timeUs > WINDOW_US);
+        if (delivery.quota() > 0) {
+          stripeTimesUs.put(delivery.phoneId(), nowUs);
+          topUpTimesUs.remove(delivery.phoneId());
+        } else if (!stripeTimesUs.containsKey(delivery.phoneId())) {
+          topUpTimesUs.put(delivery.phoneId(), nowUs);
+          peakCount = Math.max(peakCount, topUpTimesUs.size());
+        }
       }
+      return peakCount;
     }
   }
 
