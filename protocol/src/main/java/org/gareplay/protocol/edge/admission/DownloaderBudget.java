@@ -24,6 +24,39 @@ public final class DownloaderBudget {
   /** A longer round trip is a queue, which the next download may not meet. */
   private static final long MAX_CREDIT_US = 400_000;
 
+  /** The reasons to download, from the one that may fill the most slots. */
+  public enum Priority {
+    /**
+     * For a cluster without other supply. After an outage, unconfirmed downloads can fill the
+     * reduced limit.
+     */
+    FIRST_HEAD,
+
+    /** Continues a download that began at another edge. */
+    ADOPTED_HEAD,
+
+    /** A further head that has reported. */
+    HEAD,
+
+    /** A further head that has not. It leaves the reserve, because it may be dead. */
+    APPOINTEE,
+
+    /** A supplier, or the successor of a displaced head. */
+    RELAY,
+
+    /** A direct download that heads would otherwise starve. It may take half of the reserve. */
+    OVERDUE,
+
+    /** A direct download, or the successor in a planned handover. */
+    OPTIONAL,
+
+    /** Leaves a third of the free slots, because a live top-up cannot wait for one. */
+    CLIP,
+
+    /** An early top-up, which leaves half of them. */
+    EARLY
+  }
+
   private static final class Slot {
     /** The continuous downloads in progress: a phone can be a supplier and a head at once. */
     int referenceCount;
@@ -73,85 +106,61 @@ public final class DownloaderBudget {
     return slotsByPhoneId.containsKey(phoneId);
   }
 
-  private boolean fitsLimit(int phoneId, double slotCount) {
-    return slotsByPhoneId.size() + (holdsSlot(phoneId) ? 0 : 1) <= slotCount;
-  }
-
   /** Sets the limit that applies once all clusters have settled at this edge. */
   public void setTotalLimit(double totalLimit) {
     this.totalLimit = totalLimit;
   }
 
-  /**
-   * Returns whether the phone may download for a cluster that has no other supply. After an outage,
-   * unconfirmed downloads can fill the reduced limit.
-   */
-  public boolean canAdmitFirstHead(int phoneId) {
-    return canAdmit(phoneId) || fitsLimit(phoneId, totalLimit);
-  }
-
-  /** Returns whether the phone may continue a download that began at another edge. */
-  public boolean canAdmit(int phoneId) {
-    return holdsSlot(phoneId) || fitsLimit(phoneId, limit);
-  }
-
-  /** Returns whether the phone may download for a cluster that already has a supplied head. */
-  public boolean canAdmitWithMargin(int phoneId) {
-    return holdsSlot(phoneId) || canAdmitOverdue(phoneId);
+  /** Returns whether the phone may download at {@code priority}. */
+  public boolean canAdmit(int phoneId, Priority priority) {
+    return canAdmit(phoneId, priority, 0);
   }
 
   /**
-   * Like {@link #canAdmitWithMargin}, for a head that has not reported yet. It leaves the reserve,
-   * because it may be dead.
+   * Like {@link #canAdmit(int, Priority)}, but leaves {@code awaitedCount} optional slots to
+   * others.
    */
-  public boolean canAdmitAppointee(int phoneId) {
-    return holdsSlot(phoneId) || fitsBesideFirstHeads(phoneId, getOptionalLimit(limit));
+  boolean canAdmit(int phoneId, Priority priority, double awaitedCount) {
+    boolean held = holdsSlot(phoneId);
+    // A relay keeps its slot. A direct download pauses while the slots in use exceed its limit.
+    return (held && priority.compareTo(Priority.RELAY) <= 0)
+        || slotsByPhoneId.size() + (held ? 0 : 1) <= getSlotLimit(priority, awaitedCount);
+  }
+
+  private double getSlotLimit(Priority priority, double awaitedCount) {
+    double urgentCount = limit - settledLimit * RESERVED_SHARE / 2;
+    double optionalCount = getOptionalLimit(settledLimit) - awaitedCount;
+    return switch (priority) {
+      case FIRST_HEAD -> Math.max(limit, totalLimit);
+      case ADOPTED_HEAD -> limit;
+      case HEAD -> Math.max(leaveFirstHeads(urgentCount), getReplacementLimit(RESERVED_SHARE / 2));
+      case APPOINTEE ->
+          Math.max(leaveFirstHeads(getOptionalLimit(limit)), getReplacementLimit(RESERVED_SHARE));
+      case RELAY, OVERDUE -> leaveFirstHeads(urgentCount);
+      case OPTIONAL -> leaveFirstHeads(optionalCount);
+      case CLIP -> leaveFirstHeads(optionalCount - Math.floorDiv(countBurstSlots(), 2));
+      case EARLY -> leaveFirstHeads(optionalCount - countBurstSlots());
+    };
   }
 
   /**
-   * Returns whether the phone may download in place of a failed head. The reduced limit allows for
-   * downloads that continue beside another edge's, which a failed head's do not.
-   *
-   * @param confirmed whether it has reported as a head; a dead appointee must not take the reserve
+   * Returns the limit for a head in place of a failed one, or 0 if none has failed. The reduced
+   * limit allows for downloads that continue beside another edge's, which a failed head's do not.
    */
-  public boolean canAdmitReplacement(int phoneId, boolean confirmed) {
+  private double getReplacementLimit(double reservedShare) {
     long abandonedCount =
         slotsByPhoneId.values().stream()
             .filter(slot -> slot.failed || slot.answerDueUs != Times.FOREVER_US)
             .count();
-    return abandonedCount > 0
-        && fitsLimit(
-            phoneId,
-            Math.min(
-                limit + abandonedCount, totalLimit * (1 - RESERVED_SHARE / (confirmed ? 2 : 1))));
+    return abandonedCount == 0
+        ? 0
+        : Math.min(limit + abandonedCount, totalLimit * (1 - reservedShare));
   }
 
-  /** Returns whether the phone may download directly or take over in a planned handover. */
-  public boolean canAdmitOptional(int phoneId) {
-    return canAdmitOptional(phoneId, 0);
-  }
-
-  /** Like {@link #canAdmitOptional(int)}, but leaves {@code awaitedCount} slots to others. */
-  boolean canAdmitOptional(int phoneId, double awaitedCount) {
-    return fitsBesideFirstHeads(phoneId, getOptionalLimit(settledLimit) - awaitedCount);
-  }
-
-  /** Like {@link #canAdmitOptional(int)}, but leaves as many slots free as bursts hold. */
-  boolean canAdmitEarly(int phoneId) {
-    return canAdmitOptional(phoneId, countBurstSlots());
-  }
-
-  /** Like {@link #canAdmitOptional(int)}, but with half of the reserve, until heads need it. */
-  boolean canAdmitOverdue(int phoneId) {
-    return fitsBesideFirstHeads(phoneId, limit - settledLimit * RESERVED_SHARE / 2);
-  }
-
-  private boolean fitsBesideFirstHeads(int phoneId, double slotCount) {
-    return fitsLimit(
-        phoneId,
-        unsuppliedClusterCount == 0
-            ? slotCount
-            : Math.min(slotCount, totalLimit - unsuppliedClusterCount));
+  private double leaveFirstHeads(double slotCount) {
+    return unsuppliedClusterCount == 0
+        ? slotCount
+        : Math.min(slotCount, totalLimit - unsuppliedClusterCount);
   }
 
   /** Sets how many clusters wait for the slot of a first head. Other downloads leave those free. */

@@ -172,7 +172,7 @@ public final class RemoteSupply {
       double share = Math.min(remainingShare, getMaxShare(session));
       if (share <= 0 || slotCount == 0) {
         endSupply(nowUs, session);
-      } else if (downloaders.canAdmitWithMargin(session.phoneId)) {
+      } else if (downloaders.canAdmit(session.phoneId, DownloaderBudget.Priority.RELAY)) {
         slotCount--;
         remainingShare -= share == 1 ? STRIPE_REDUNDANCY : share;
         if (sharesBySupplier.put(session, share) == null) {

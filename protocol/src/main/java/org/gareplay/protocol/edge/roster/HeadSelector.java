@@ -116,7 +116,8 @@ final class HeadSelector {
 
   private boolean canAddHead(Session session) {
     return !isDispensable(session)
-        && (Head.isAnySupplied(roster.heads) || downloaders.canAdmitFirstHead(session.phoneId));
+        && (Head.isAnySupplied(roster.heads)
+            || downloaders.canAdmit(session.phoneId, DownloaderBudget.Priority.FIRST_HEAD));
   }
 
   /** Returns whether no head is better than this one. One false report cannot displace all. */
@@ -206,8 +207,8 @@ final class HeadSelector {
     double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
     return advantage > (isBusy(nowUs) ? 1 : 3)
         && (head.session.isDisplaced()
-            ? downloaders.canAdmitWithMargin(phoneId)
-            : downloaders.canAdmitOptional(phoneId)
+            ? downloaders.canAdmit(phoneId, DownloaderBudget.Priority.RELAY)
+            : downloaders.canAdmit(phoneId, DownloaderBudget.Priority.OPTIONAL)
                 && standby.getReceivingAtUs() > standby.getDutySinceUs()
                 && standby.isReady());
   }

@@ -103,15 +103,14 @@ final class HeadSupply {
     int phoneId = head.session.phoneId;
     boolean confirmed = head.activeSinceUs != 0;
     if (!Head.isAnySupplied(receivers)) {
-      return downloaders.canAdmitFirstHead(phoneId);
+      return downloaders.canAdmit(phoneId, DownloaderBudget.Priority.FIRST_HEAD);
     } else if (head.adopted) {
-      return downloaders.canAdmit(phoneId);
+      return downloaders.canAdmit(phoneId, DownloaderBudget.Priority.ADOPTED_HEAD);
     }
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.
     return !head.session.isVisitor()
-        && (downloaders.canAdmitReplacement(phoneId, confirmed)
-            || (confirmed
-                ? downloaders.canAdmitWithMargin(phoneId)
-                : downloaders.canAdmitAppointee(phoneId)));
+        && downloaders.canAdmit(
+            phoneId,
+            confirmed ? DownloaderBudget.Priority.HEAD : DownloaderBudget.Priority.APPOINTEE);
   }
 }

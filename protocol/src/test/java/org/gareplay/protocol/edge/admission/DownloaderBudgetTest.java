@@ -24,7 +24,7 @@ class DownloaderBudgetTest {
 
   private boolean isSlotFree(long nowUs) {
     budget.expireDownloaders(nowUs);
-    return budget.canAdmit(OTHER_ID);
+    return budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.ADOPTED_HEAD);
   }
 
   @Test
@@ -99,8 +99,8 @@ class DownloaderBudgetTest {
   void shouldAdmitAppointeeWhileClusterIsUnsettled() {
     budget.setLimits(5, 0);
 
-    assertThat(budget.canAdmitOptional(OTHER_ID)).isFalse();
-    assertThat(budget.canAdmitAppointee(OTHER_ID)).isTrue();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.OPTIONAL)).isFalse();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.APPOINTEE)).isTrue();
   }
 
   @Test
@@ -109,17 +109,17 @@ class DownloaderBudgetTest {
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     budget.markFailed(HEAD_ID);
 
-    assertThat(budget.canAdmitReplacement(OTHER_ID, false)).isTrue();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.APPOINTEE)).isTrue();
   }
 
   @Test
   void shouldAdmitReplacementBesideAbandonedDownloadWithinTotalLimit() {
     budget.setTotalLimit(3);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    assertThat(budget.canAdmitReplacement(OTHER_ID, true)).isFalse();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isFalse();
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
-    assertThat(budget.canAdmitReplacement(OTHER_ID, true)).isTrue();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isTrue();
     budget.setTotalLimit(2);
-    assertThat(budget.canAdmitReplacement(OTHER_ID, true)).isFalse();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isFalse();
   }
 }
