@@ -1,6 +1,7 @@
 package org.gareplay.protocol.tower;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -42,6 +43,7 @@ public sealed interface UplinkMessage {
       case SymbolRequest.TYPE_CODE ->
           new SymbolRequest(
               SegmentId.readFrom(reader),
+              reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom),
               reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom),
               reader.readBoolean(),
               reader.readBoolean());
@@ -595,7 +597,7 @@ public sealed interface UplinkMessage {
    * @param forClip whether a camera's saved segment is for a cut, and so has no claim to the slots
    *     and bytes of recovery
    */
-  record SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early, boolean forClip)
+  record SymbolRequest(SegmentId segment, List<Deficit> deficits, List<Deficit> keyDeficits, boolean early, boolean forClip)
       implements UplinkMessage {
     /** The most that an edge sends of a dependent layer: one generation of the largest size. */
     public static final int MAX_LAYER_BYTES =
@@ -608,7 +610,7 @@ public sealed interface UplinkMessage {
     }
 
     public SymbolRequest(SegmentId segment, List<Deficit> deficits, boolean early) {
-      this(segment, deficits, early, false);
+      this(segment, deficits, Collections.emptyList(), early, false);
     }
 
     @Override
@@ -616,6 +618,7 @@ public sealed interface UplinkMessage {
       return segment
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(deficits, (out, deficit) -> deficit.writeTo(out))
+          .writeList(keyDeficits, (out, deficit) -> deficit.writeTo(out))
           .writeBoolean(early)
           .writeBoolean(forClip)
           .toByteArray();

@@ -146,7 +146,7 @@ final class LiveSupply {
    */
   UplinkMessage.SymbolRequest removeShedLayers(long nowUs, UplinkMessage.SymbolRequest request) {
     SegmentId segment = request.segment();
-    if (!catalogue.isLive(nowUs, segment) || !isChosen(segment) || isWhole(segment)) {
+    if (!catalogue.isLive(nowUs, segment)) {
       return request;
     }
     List<Deficit> deficits = new ArrayList<>(request.deficits());
@@ -154,8 +154,8 @@ final class LiveSupply {
         deficit -> {
           ContentCatalogue.Entry entry =
               catalogue.loadGeneration(nowUs, segment, deficit.generationId());
-          return entry == null || !entry.info.keyLayer();
+          return entry != null && !entry.info.keyLayer() && isChosen(entry.info.segment()) && !isWhole(entry.info.segment());
         });
-    return new UplinkMessage.SymbolRequest(segment, deficits, request.early(), request.forClip());
+    return new UplinkMessage.SymbolRequest(segment, deficits, request.keyDeficits(), request.early(), request.forClip());
   }
 }

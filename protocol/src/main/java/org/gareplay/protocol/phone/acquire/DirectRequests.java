@@ -77,6 +77,7 @@ public final class DirectRequests {
           new UplinkMessage.SymbolRequest(
               generation.segment.id,
               Collections.singletonList(new Deficit(generation.info.id(), symbolCount)),
+              Collections.emptyList(),
               false,
               forClip));
     }
@@ -85,7 +86,6 @@ public final class DirectRequests {
   /** Notes symbols of a direct download. If they do not suffice, the rest can be asked for soon. */
   public void onSymbols(GenerationState generation) {
     receivingUntilUs = timer.getNowUs() + edge.getRoundTrip().getMarginUs();
-    generation.need.answered = true;
     generation.need.towerRequestCount = 1;
     generation.need.towerDueUs = receivingUntilUs;
   }

@@ -32,6 +32,7 @@ final class Fallback {
     UNLIKELY
   }
 
+  static final double RHOF=org.gareplay.protocol.time.X.get("rhof",2);
   private final LocalTimer timer;
   private final Ladder ladder;
   private final HeadActivity heads;
@@ -54,10 +55,10 @@ final class Fallback {
     double cautiousCost = format.getSegmentsPerGop() > 1 ? MAX_CAUTIOUS_COST : 1;
     double cost = isCautious() ? cautiousCost : MAX_TOP_UP_COST;
     List<Integer> kbps = format.renditionKbps();
+    double missingShare = Math.min(1 - segment.getHeldShare(), RHOF > 0 && ladder.getBudget().isClosed() && heads.isAudible() ? 1 - heads.getFrameRatio() : 1);
     boolean expensive =
-        !segment.isMostlyHeld()
-            || (double) segment.getDeficit() * kbps.get(segment.id.rendition())
-                > cost * segment.getSymbolCount() * kbps.get(lowest.rendition());
+        (!segment.isMostlyHeld() && (RHOF < 2 || !ladder.getBudget().isClosed() || timer.getNowUs() - segment.generations.stream().mapToLong(g -> g.proactiveAtUs).max().orElse(0) > 100_000 || missingShare > 0))
+            || missingShare * kbps.get(segment.id.rendition()) > cost * kbps.get(lowest.rendition());
     // The lowest rendition makes the whole group depend on downloader slots, so members get a step.
     if (expensive
         && (!(heads.isAudible() || heads.isRelayed())

@@ -36,6 +36,7 @@ public final class Ladder {
   /** Three times the longest send jitter, so that one retry still suppresses the others. */
   private static final long MAX_RETRY_BACKOFF_US = 30_000;
 
+  static final double SLACK=org.gareplay.protocol.time.X.get("slack",0.025);
   private final LocalTimer timer;
 
   private final Locality locality;
@@ -187,7 +188,25 @@ public final class Ladder {
 
     long windowUs = (long) (STAGGER_SHARE * playoutDelayUs.getAsLong());
     long leadUs = transferUs + (stalled ? (long) (stagger * windowUs) : 0);
-    return deadlineUs - towerRoundTrip.getTimeoutUs() - windowUs / 3 - leadUs;
+    return deadlineUs - getTowerTimeoutUs() - (stalled || !budget.isClosed() ? windowUs / 3 : (long) (SLACK * playoutDelayUs.getAsLong())) - leadUs;
+  }
+
+  /**
+   * Returns how long an answer of the edge may take. A member samples its round trip rarely, so one
+   * stall would raise the estimator's margin for many seconds.
+   */
+  long getTowerTimeoutUs() {
+    return towerRoundTrip.getSmoothedUs() + Math.min(towerRoundTrip.getMarginUs(), getMaxWaitUs() * 2 / 3);
+  }
+
+  /**
+   * Returns whether no request to the edge is pending, and counts one that does not lengthen later
+   * timeouts.
+   */
+  boolean pollUntimedRequest(Need need) {
+    boolean idle = need.towerDueUs <= timer.getNowUs();
+    need.towerDueUs = idle ? timer.getNowUs() + getTowerTimeoutUs() : need.towerDueUs;
+    return idle;
   }
 
   /**
@@ -199,7 +218,7 @@ public final class Ladder {
         || timer.getNowUs() + towerRoundTrip.getMinimumUs() + transferUs > deadlineUs) {
       return false;
     }
-    long timeoutUs = towerRoundTrip.getTimeoutUs();
+    long timeoutUs = getTowerTimeoutUs();
     long retryUs =
         Math.max(
             timeoutUs,

@@ -42,7 +42,7 @@ public final class LiveRequests {
       SymbolReceiver receiver) {
     fallback = new Fallback(timer, ladder, heads);
     this.timer = timer;
-    topUps = new TopUpRequests(timer, ladder, edge, direct, receiver);
+    topUps = new TopUpRequests(timer, ladder, heads, edge, direct, receiver);
     this.cache = cache;
 
     this.requests = requests;

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Collections;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.store.GenerationState;
@@ -22,15 +25,29 @@ final class TopUpRequests {
    * An early request follows the publication by this share of the playout delay. Under the airtime
    * budget, about 2 % of the segments are still incomplete then.
    */
-  private static final double EARLY_SHARE = 0.28;
+  private static final double EARLY_SHARE = org.gareplay.protocol.time.X.get("early",0.28);
 
   /** Each unanswered early request doubles the pause before the next, up to this many times. */
   private static final int MAX_REFUSAL_COUNT = 5;
 
   private record NeededSegment(SegmentState segment, long deadlineUs, Fallback.Outlook outlook) {}
 
+  static final double DOUBT=org.gareplay.protocol.time.X.get("doubt",1), WEAK=org.gareplay.protocol.time.X.get("weak",1.1), LEAD=org.gareplay.protocol.time.X.get("lead",1), FOLLOW=org.gareplay.protocol.time.X.get("follow",0);
+  /**
+   * The symbols that complete the first {@code segmentCount} needed segments.
+   *
+   * @param blockers generations that will not play, but whose completion frees window symbols
+   */
+  private record Batch(
+      int segmentCount, Map<GenerationState, Integer> deficits, List<GenerationState> blockers) {
+    int getSymbolCount() {
+      return deficits.values().stream().mapToInt(Integer::intValue).sum();
+    }
+  }
+
   private final LocalTimer timer;
   private final Ladder ladder;
+  private final HeadActivity heads;
   private final EdgeSelector edge;
   private final DirectRequests direct;
   private final SymbolReceiver receiver;
@@ -41,11 +58,13 @@ final class TopUpRequests {
   TopUpRequests(
       LocalTimer timer,
       Ladder ladder,
+      HeadActivity heads,
       EdgeSelector edge,
       DirectRequests direct,
       SymbolReceiver receiver) {
     this.timer = timer;
     this.ladder = ladder;
+    this.heads = heads;
     this.edge = edge;
     this.direct = direct;
     this.receiver = receiver;
@@ -58,47 +77,39 @@ final class TopUpRequests {
 
   void sendDueRequests() {
     if (!needs.isEmpty()) {
-      if (!sendLateRequests() && isEarlyRequestDue()) {
-        sendEarlyRequests();
+      if (!sendLateRequest() && isEarlyRequestDue()) {
+        sendEarlyRequest();
       }
       needs.clear();
     }
   }
 
   /** Asks as late as the deadlines allow, and returns whether it did. */
-  private boolean sendLateRequests() {
+  private boolean sendLateRequest() {
     long leadUs = getLeadUs();
     List<GenerationState> requested = new ArrayList<>();
-    int segmentCount = 0;
+    int dueCount = 0;
     for (int index = 0; index < needs.size(); index++) {
       NeededSegment need = needs.get(index);
-      boolean following = !requested.isEmpty() && need.segment.isMostlyHeld();
       for (GenerationState generation : need.segment.generations) {
-        long startUs =
-            following && timer.getNowUs() > getRadioEndUs(need, generation)
-                ? Times.NEVER_US
-                : getLateStartUs(need, generation, leadUs);
-        if (pollRequest(need, generation, startUs)) {
+        if (pollRequest(need, generation, getLateStartUs(need, generation, leadUs))) {
           requested.add(generation);
-          segmentCount = index + 1;
+          dueCount = index + 1;
         }
       }
     }
-    if (requested.isEmpty()) {
+    if (dueCount == 0) {
       return false;
     }
-    int cheapestCount = findCheapestCount(segmentCount);
-    for (NeededSegment need : needs.subList(segmentCount, cheapestCount)) {
+    Batch batch = planBatch(dueCount);
+    for (NeededSegment need : needs.subList(0, batch.segmentCount)) {
       for (GenerationState generation : need.segment.generations) {
-        if (pollRequest(need, generation, Times.NEVER_US)) {
+        if (!requested.contains(generation) && pollRequest(need, generation, Times.NEVER_US)) {
           requested.add(generation);
         }
       }
     }
-    Map<GenerationState, Integer> deficits = computeDeficits(cheapestCount);
-    deficits.keySet().retainAll(requested);
-    deficits.forEach((generation, deficit) -> generation.need.answered |= deficit == 0);
-    sendRequests(deficits, false);
+    sendRequest(batch, requested, false);
     return true;
   }
 
@@ -117,7 +128,7 @@ final class TopUpRequests {
     for (NeededSegment need : needs) {
       for (GenerationState generation : need.segment.generations) {
         byteCount +=
-            timer.getNowUs() > getRadioEndUs(need, generation)
+            timer.getNowUs() > getRadioEndUs(need, generation) && (LEAD == 0 || need == needs.get(0) || timer.getNowUs() > need.deadlineUs - 2 * ladder.getMaxWaitUs())
                 ? DirectRequests.getMissingBytes(generation)
                 : 0;
       }
@@ -130,7 +141,7 @@ final class TopUpRequests {
    * after a late record if the edge can still answer then.
    */
   private long getLateStartUs(NeededSegment need, GenerationState generation, long leadUs) {
-    boolean stalled = need.outlook != Fallback.Outlook.GOOD;
+    boolean stalled = need.outlook == Fallback.Outlook.UNLIKELY || (DOUBT > 0 && need.outlook != Fallback.Outlook.GOOD && (DOUBT > 1 || !ladder.getBudget().isClosed()));
     for (GenerationState other : need.segment.generations) {
       stalled |= !other.complete && other.need.stallCount > 0;
     }
@@ -149,10 +160,18 @@ final class TopUpRequests {
             Math.min(lastStepUs, generation.activatedAtUs + ladder.getMaxWaitUs()));
   }
 
-  /** Returns when heads have had the time to send the generation, even if its record came late. */
+  /**
+   * Returns when heads have had the time to send the generation, even if its record came late. They
+   * get it through the tower too.
+   */
   private long getRadioEndUs(NeededSegment need, GenerationState generation) {
     return Math.min(generation.activatedAtUs, ladder.getPublishedAtUs(need.deadlineUs))
         + ladder.getMaxWaitUs();
+  }
+
+  private long getEarlyStartUs(NeededSegment need) {
+    long publishedAtUs = ladder.getPublishedAtUs(need.deadlineUs);
+    return publishedAtUs + (long) (EARLY_SHARE * (need.deadlineUs - publishedAtUs)) + edge.getRoundTrip().getMinimumUs();
   }
 
   /**
@@ -163,90 +182,114 @@ final class TopUpRequests {
     NeededSegment oldest = needs.get(0);
     if (!ladder.getBudget().isClosed()
         || !direct.isAvailable()
-        || oldest.outlook != Fallback.Outlook.GOOD
-        || !oldest.segment.isMostlyHeld()) {
+        || oldest.outlook == Fallback.Outlook.UNLIKELY
+        || !oldest.segment.isMostlyHeld()
+        || heads.getFrameRatio() > WEAK) {
       return false;
     }
-    long timeoutUs = edge.getRoundTrip().getTimeoutUs();
+    long timeoutUs = ladder.getTowerTimeoutUs();
     boolean answered =
         direct.getReceivingUntilUs() > earlyRequestedAtUs + edge.getRoundTrip().getMarginUs();
     refusalCount = answered ? 0 : refusalCount;
-    long publishedAtUs = ladder.getPublishedAtUs(oldest.deadlineUs);
     long dueUs =
         Math.max(
-            publishedAtUs + (long) (EARLY_SHARE * (oldest.deadlineUs - publishedAtUs)),
-            answered
-                ? direct.getReceivingUntilUs()
-                : earlyRequestedAtUs + (timeoutUs << refusalCount));
+            getEarlyStartUs(oldest),
+            answered ? Times.NEVER_US : earlyRequestedAtUs + (timeoutUs << refusalCount));
     for (GenerationState generation : oldest.segment.generations) {
-      dueUs =
-          Math.max(
-              dueUs,
-              generation.need.towerRequestCount > 0 && !generation.complete
-                  ? Times.FOREVER_US
-                  : ladder.getSilentAtUs(generation));
+      if (!generation.complete && generation.need.towerDueUs != Times.NEVER_US) {
+        return false;
+      }
+      dueUs = Math.max(dueUs, ladder.getSilentAtUs(generation));
     }
-    return dueUs != Times.FOREVER_US
-        && timer.pollDeadline(dueUs)
+    return timer.pollDeadline(dueUs)
         && timer.getNowUs() + timeoutUs
-            < ladder.getTowerStepUs(oldest.deadlineUs, getLeadUs(), false);
+            < ladder.getTowerStepUs(oldest.deadlineUs, getLeadUs(), false) + (200_000 - Ladder.SLACK * 2e6 < 0 ? 0 : Ladder.SLACK * 2e6);
   }
 
-  private void sendEarlyRequests() {
+  private void sendEarlyRequest() {
     earlyRequestedAtUs = timer.getNowUs();
     refusalCount = Math.min(MAX_REFUSAL_COUNT, refusalCount + 1);
-    sendRequests(computeDeficits(findCheapestCount(1)), true);
-  }
-
-  /**
-   * Returns how many of the needed segments, at least {@code minCount}, take the fewest symbols to
-   * complete together. The surplus of a later segment's windows counts only once it is complete
-   * too.
-   */
-  private int findCheapestCount(int minCount) {
-    int bestCount = minCount;
-    int bestDeficit = Integer.MAX_VALUE;
-    for (int count = minCount; count <= needs.size(); count++) {
-      int deficit = computeDeficits(count).values().stream().mapToInt(Integer::intValue).sum();
-      if (deficit <= bestDeficit) {
-        bestCount = count;
-        bestDeficit = deficit;
+    Batch batch = planBatch(1);
+    List<GenerationState> requested = new ArrayList<>();
+    for (NeededSegment need : needs.subList(0, batch.segmentCount)) {
+      for (GenerationState generation : need.segment.generations) {
+        if (!generation.complete && ladder.pollUntimedRequest(generation.need)) {
+          requested.add(generation);
+        }
       }
     }
-    return bestCount;
+    sendRequest(batch, requested, true);
   }
 
   /**
-   * Returns the symbols that complete the first {@code segmentCount} needed segments. A key layer
-   * must play even if the rest is refused, and a top-up that fell short shows a dependent window
-   * symbol, so neither relies on windows.
+   * Returns the batch with the fewest symbols that completes at least {@code dueCount} segments,
+   * and those that heads have finished. The surplus of a later segment's windows counts only once
+   * it is complete too.
    */
-  private Map<GenerationState, Integer> computeDeficits(int segmentCount) {
+  private Batch planBatch(int dueCount) {
+    int minCount = dueCount;
+    while (minCount < needs.size()
+        && needs.get(minCount).segment.isMostlyHeld()
+        && timer.getNowUs() > (FOLLOW > 0 ? ladder.getPublishedAtUs(needs.get(minCount).deadlineUs) + FOLLOW * 1000 : getEarlyStartUs(needs.get(minCount)))) {
+      minCount++;
+    }
+    List<GenerationState> generations = new ArrayList<>();
+    Batch best = null;
+    for (int count = 1; count <= needs.size(); count++) {
+      generations.addAll(needs.get(count - 1).segment.generations);
+      if (count >= minCount) {
+        best = selectCheaper(best, createBatch(count, generations, Collections.emptyList()));
+        List<GenerationState> blockers = receiver.listBlockers(generations);
+        if (!blockers.isEmpty()) {
+          best = selectCheaper(best, createBatch(count, generations, blockers));
+        }
+      }
+    }
+    return Objects.requireNonNull(best);
+  }
+
+  private static Batch selectCheaper(@Nullable Batch best, Batch other) {
+    return best == null || other.getSymbolCount() <= best.getSymbolCount() ? other : best;
+  }
+
+  private Batch createBatch(
+      int segmentCount, List<GenerationState> generations, List<GenerationState> blockers) {
     Map<GenerationState, Integer> deficits = new LinkedHashMap<>();
-    for (NeededSegment need : needs.subList(0, segmentCount)) {
-      for (GenerationState generation : need.segment.generations) {
-        if (!generation.complete) {
-          deficits.put(generation, generation.getOwnDeficit());
-        }
+    blockers.forEach(blocker -> deficits.put(blocker, blocker.getOwnDeficit()));
+    for (GenerationState generation : generations) {
+      if (!generation.complete) {
+        deficits.put(generation, generation.getOwnDeficit());
       }
     }
-    receiver.subtractWindowSymbols(
-        deficits, generation -> !generation.info.keyLayer() && !generation.need.answered);
-    return deficits;
+    receiver.subtractWindowSymbols(deficits);
+    return new Batch(segmentCount, deficits, blockers);
   }
 
-  private void sendRequests(Map<GenerationState, Integer> deficits, boolean early) {
-    for (NeededSegment need : needs) {
-      List<Deficit> listed = new ArrayList<>();
-      for (GenerationState generation : need.segment.generations) {
-        int deficit = deficits.getOrDefault(generation, 0);
-        if (deficit > 0) {
-          listed.add(new Deficit(generation.info.id(), deficit));
-        }
-      }
-      if (!listed.isEmpty()) {
-        edge.sendMessage(new UplinkMessage.SymbolRequest(need.segment.id, listed, early));
-      }
+  /** Asks for the symbols of {@code batch} that belong to {@code requested}, or to a blocker. */
+  private void sendRequest(Batch batch, List<GenerationState> requested, boolean early) {
+    // Window symbols that suffice by their count, and have not decoded, are not relied on.
+    boolean undecodable = batch.getSymbolCount() == 0;
+    List<Deficit> deficits = new ArrayList<>();
+    List<Deficit> keyDeficits = new ArrayList<>();
+    batch.deficits.forEach(
+        (generation, deficit) -> {
+          boolean needed = requested.contains(generation);
+          int count = undecodable ? generation.getOwnDeficit() : deficit;
+          if (count > 0
+              && (needed
+                  || (batch.blockers.contains(generation)
+                      && ladder.pollUntimedRequest(generation.need)))) {
+            deficits.add(new Deficit(generation.info.id(), count));
+          }
+          if (needed && generation.info.keyLayer() && !early) {
+            keyDeficits.add(new Deficit(generation.info.id(), generation.getOwnDeficit()));
+          }
+        });
+    { StringBuilder sb = new StringBuilder("Q " + timer.getNowUs() + " " + System.identityHashCode(this) + " " + early + " to=" + edge.getRoundTrip().getTimeoutUs() / 1000 + " rho=" + (float) heads.getFrameRatio() + " lead=" + getLeadUs() / 1000 + " " + needs.get(0).outlook + " bl=" + batch.blockers.size() + (undecodable ? " UNDEC" : "") + " sum=" + deficits.stream().mapToInt(Deficit::symbolCount).sum()); for (NeededSegment need : needs) { sb.append(" | #" + need.segment.id.number() + " age=" + (timer.getNowUs() - ladder.getPublishedAtUs(need.deadlineUs)) / 1000); for (GenerationState g : need.segment.generations) if (!g.complete) sb.append(" n" + g.symbolCount + " h" + g.proactiveFrameCount + " d" + g.getDeficit() + (requested.contains(g) ? " r" + batch.deficits.get(g) : "") + ","); } System.err.println(sb); } //DBG
+    if (!deficits.isEmpty()) {
+      edge.sendMessage(
+          new UplinkMessage.SymbolRequest(
+              needs.get(batch.segmentCount - 1).segment.id, deficits, keyDeficits, early, false));
     }
   }
 }

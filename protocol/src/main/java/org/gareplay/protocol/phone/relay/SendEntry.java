@@ -51,6 +51,10 @@ final class SendEntry {
         : priority == Priority.REQUESTED;
   }
 
+  private boolean canSpan() {
+    return generation.complete || !towerSymbols.isEmpty();
+  }
+
   boolean isLiveQuota() {
     return priority != Priority.REQUESTED;
   }
@@ -72,7 +76,7 @@ final class SendEntry {
       return priority.compareTo(older.priority) < 0;
     }
     return priority == Priority.OPTIONAL
-        ? generation.complete || !older.generation.complete
+        ? canSpan() || !older.canSpan()
         : (sentSequence < older.sentSequence
             && (!isLiveQuota() || generation.segment == older.generation.segment));
   }

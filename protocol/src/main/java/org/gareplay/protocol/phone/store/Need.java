@@ -20,9 +20,6 @@ public final class Need {
 
   public int towerRequestCount;
 
-  /** Whether the edge has sent all that was asked for. */
-  public boolean answered;
-
   /** Starts the radio steps anew, because a new source has appeared. */
   public void resetRadioRequests() {
     radioDueUs = Times.FOREVER_US;
@@ -36,7 +33,6 @@ public final class Need {
     resetRadioRequests();
     towerDueUs = Times.NEVER_US;
     towerRequestCount = 0;
-    answered = false;
   }
 
   boolean isInitial() {
@@ -45,7 +41,6 @@ public final class Need {
         && requestedDeficit == Integer.MAX_VALUE
         && stallCount == 0
         && towerDueUs == Times.NEVER_US
-        && towerRequestCount == 0
-        && !answered;
+        && towerRequestCount == 0;
   }
 }
