@@ -67,3 +67,19 @@ All seven took 6,896, 6,936 and 6,566 core-seconds, against 7,702, 7,353 and 6,8
 | match-day | 348 to 405 | 410 to 483 | 866 to 1,259 | 928 to 1,224 |
 
 [Top-ups](top-ups.md) accounts for the tower's bytes, and [the allocator](utility-allocator.md) for the air.
+
+## A stadium of 98,845 phones
+
+`goal-stadium.json` at 3b31bbc3, seed 921, with the [batches](frame-batches.md): 100,000 windows on 23 threads of a shared Xeon machine, beside the test suite for a third of the run. One run, so the times are no benchmark.
+
+| Quantity | Value |
+|---|---|
+| Wall time; CPU time | 1,139 s; 16,450 core-seconds |
+| Serial phases: harness; tower; medium access; effects, s | 30; 18; 20; 27 |
+| Parallel phase until half; 90 %; all threads had finished, s | 769; 879; 1,019 |
+| Time in tasks: phones; edges; origins, thread-seconds | 15,448; 1,188; 14 |
+| Tail after the 90 %, by the last task: phones; an edge; an origin, s | 130; 8; 1 |
+| Heap after the last young collection | 40 of 48 GB |
+
+Scaled by the phones, the channel's limit is about 870 core-seconds, so the run takes 19 times that. The phones are 93 % of the tasks and of the tail: with four cameras a phone costs 3.1 ms per second, and on match day about 1.8.
+A segment's wait after its capture is 421 ms at the median and 1,854 ms at the 99th percentile.
