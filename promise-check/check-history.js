@@ -85,7 +85,7 @@ const MUTATIONS = {
 };
 
 /** Scenarios that crash phones during a clip. In all others, every clip request must be served. */
-const CLIP_CRASH_SCENARIOS = ["overlapping-clips", "small-clips"];
+const CLIP_CRASH_SCENARIOS = ["goal-stand", "overlapping-clips", "small-clips"];
 
 /** Formats one character per 2 s: "#" if all outcomes are full, "+" if whole, else the whole share in tenths. */
 function formatTimeline(scored) {
