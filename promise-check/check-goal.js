@@ -1,17 +1,7 @@
 // Usage: node check-goal.js RECORD_FILE. Checks the record of record-goal.js, then corrupted copies of it.
-import process from "node:process";
-import {
-  checkMutations,
-  findEvent,
-  formatCounts,
-  hasMotion,
-  printViolations,
-  readJsonLines,
-  removeEvents,
-  selectEvents,
-} from "./common.js";
+import { findEvent, hasMotion, removeEvents, selectEvents } from "./common.js";
 import { checkGoals, selectStreamEvents } from "./goal-rules.js";
-import { listFailovers, listScoredSegments } from "./process-rules.js";
+import { printFailovers, printOperations, printOutcomes, readRecord, reportVerdict } from "./record-summary.js";
 
 const GOAL_PLAY = { event: "played", stream: "goal" };
 const isMomentFetch = ({ event, clip }) => event === "fetched" && clip?.includes("~");
@@ -70,32 +60,10 @@ const MUTATIONS = [
   ["incomplete", (events) => removeEvents(events, ({ event }) => event === "compacted")],
 ];
 
-const events = readJsonLines(process.argv[2]).sort((left, right) => left.t_ms - right.t_ms);
-const types = [
-  "fault",
-  "saved",
-  "moment",
-  "fan_cut",
-  "uploaded",
-  "filmed",
-  "token_checked",
-  "clip_requested",
-  "requested",
-];
-const describeOperation = ({ event, status, result }) =>
-  (status ?? result) ? `${event} (${status ?? result})` : event;
-console.log(formatCounts(selectEvents(events, ...types), describeOperation));
+const events = readRecord();
+printOperations(events, "fault saved moment fan_cut uploaded filmed token_checked clip_requested requested".split(" "));
 for (const stream of findEvent(events, { event: "configured" }).cameras) {
-  const scored = listScoredSegments(selectStreamEvents(events, stream));
-  console.log(`  ${stream}: ${formatCounts(scored, ({ play }) => play?.outcome ?? "missing")}`);
+  printOutcomes(stream, selectStreamEvents(events, stream));
 }
-console.log(
-  `  failover: ${listFailovers(events)
-    .map(({ count, durationMs }) => `${count} in ${durationMs} ms`)
-    .join(", ")}`,
-);
-const violations = checkGoals(events);
-printViolations(violations);
-const undetected = checkMutations(events, MUTATIONS, checkGoals);
-printViolations(undetected);
-process.exitCode = violations.length + undetected.length ? 1 : 0;
+printFailovers(events);
+reportVerdict(events, MUTATIONS, checkGoals);

@@ -1,16 +1,7 @@
 // Usage: node check-match.js RECORD_FILE. Checks the record of record-match.js, then corrupted copies of it.
-import process from "node:process";
-import {
-  checkMutations,
-  findEvent,
-  formatCounts,
-  groupItems,
-  printViolations,
-  readJsonLines,
-  removeEvents,
-  selectEvents,
-} from "./common.js";
-import { checkRecord, listScoredSegments } from "./process-rules.js";
+import { findEvent, groupItems, removeEvents, selectEvents } from "./common.js";
+import { checkRecord } from "./process-rules.js";
+import { printOperations, printOutcomes, readRecord, reportVerdict } from "./record-summary.js";
 
 const REVOCATION_LIMIT_MS = 60_000;
 /** This checker's value for "at once". It includes the restart of the edges. */
@@ -154,12 +145,8 @@ const MUTATIONS = [
   ["next-match", (events) => removeEvents(events, ({ event }) => event === "played")],
 ];
 
-const events = readJsonLines(process.argv[2]).sort((left, right) => left.t_ms - right.t_ms);
+const events = readRecord();
 const [match] = splitMatches(events);
-const operations = selectEvents(match, "fault", "saved", "cut", "edited", "requested", "fetched");
-console.log(formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`)));
-const scored = listScoredSegments(selectEntitledEvents(match));
-console.log(`  scored: ${formatCounts(scored, ({ play }) => play?.outcome ?? "missing")}`);
-const violations = checkMatches(events).concat(checkMutations(events, MUTATIONS, checkMatches));
-printViolations(violations);
-process.exitCode = violations.length ? 1 : 0;
+printOperations(match, "fault saved cut edited requested fetched".split(" "));
+printOutcomes("scored", selectEntitledEvents(match));
+reportVerdict(events, MUTATIONS, checkMatches);

@@ -1,16 +1,7 @@
 // Usage: node check-processes.js RECORD_FILE. Checks the record, then corrupted copies of it.
-import process from "node:process";
-import {
-  checkMutations,
-  findEvent,
-  formatCounts,
-  hasMotion,
-  printViolations,
-  readJsonLines,
-  removeEvents,
-  selectEvents,
-} from "./common.js";
-import { checkRecord, listFailovers, listScoredSegments } from "./process-rules.js";
+import { findEvent, hasMotion, removeEvents, selectEvents } from "./common.js";
+import { checkRecord } from "./process-rules.js";
+import { printFailovers, printOperations, printOutcomes, readRecord, reportVerdict } from "./record-summary.js";
 
 /** Returns the events of `type` in the first fault that must cost no video. */
 function selectToleratedEvents(events, type) {
@@ -67,34 +58,13 @@ const SHORT_SEGMENT_MUTATION = [
   (events) => removeEvents(events, (event) => hasMotion(event) && event.segment % 7 === 0),
 ];
 
-const events = readJsonLines(process.argv[2]).sort((left, right) => left.t_ms - right.t_ms);
-const operations = selectEvents(
-  events,
-  "fault",
-  "saved",
-  "served",
-  "cut",
-  "withdrawn",
-  "rotated",
-  "requested",
-  "fetched",
-  "unused",
-);
-console.log(
-  `${formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`))}`,
-);
-console.log(`  scored: ${formatCounts(listScoredSegments(events), ({ play }) => play?.outcome ?? "missing")}`);
-console.log(
-  `  failover: ${listFailovers(events)
-    .map(({ count, durationMs }) => `${count} in ${durationMs} ms`)
-    .join(", ")}`,
-);
+const events = readRecord();
+printOperations(events, "fault saved served cut withdrawn rotated requested fetched unused".split(" "));
+printOutcomes("scored", events);
+printFailovers(events);
 const peakLoad = Math.max(0, ...selectEvents(events, "load").map((event) => event.load_per_core));
 const drainMs = findEvent(events, { event: "fetched" }).t_ms - findEvent(events, { event: "faults_ended" }).t_ms;
 console.log(`  last request served ${drainMs} ms after the faults; peak load ${peakLoad.toFixed(1)} per core`);
 if (peakLoad > 1) console.log("  The host was overloaded; repeat late-outcome and failover violations on an idle one.");
 const hasShortSegments = findEvent(events, { event: "configured" }).segment_ms < 2000;
-const mutations = hasShortSegments ? [...MUTATIONS, SHORT_SEGMENT_MUTATION] : MUTATIONS;
-const violations = checkRecord(events).concat(checkMutations(events, mutations, checkRecord));
-printViolations(violations);
-process.exitCode = violations.length ? 1 : 0;
+reportVerdict(events, hasShortSegments ? [...MUTATIONS, SHORT_SEGMENT_MUTATION] : MUTATIONS, checkRecord);

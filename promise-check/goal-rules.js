@@ -8,6 +8,8 @@ import {
   checkSegmentDurability,
   listPendingRequests,
   listScoredSegments,
+  RECONNECT_TIMEOUT_MS,
+  WITHDRAWAL_TIMEOUT_MS,
 } from "./process-rules.js";
 
 const REVOCATION_LIMIT_MS = 52_000;
@@ -15,8 +17,6 @@ const CUT_RESULT_LIMIT_MS = 10_000;
 const FAN_CUT_MS = 10_000;
 const REPORT_INTERVAL_MS = 10_000;
 /** The documents promise no value for these, so they are this checker's own. */
-const WITHDRAWAL_TIMEOUT_MS = 20_000;
-const RECONNECT_TIMEOUT_MS = 10_000;
 const ANGLE_TOLERANCE_MS = 250;
 const SCHEDULING_TOLERANCE_MS = 1000;
 

@@ -23,8 +23,8 @@ const REROUTE_LIMIT_MS = 1000;
 const OFFSET_WINDOW_MS = 20_000;
 const CAMERA_RETURN_LIMIT_MS = 5000;
 /** The documents promise no duration for these, so the values are this checker's own. */
-const WITHDRAWAL_TIMEOUT_MS = 20_000;
-const RECONNECT_TIMEOUT_MS = 10_000;
+export const WITHDRAWAL_TIMEOUT_MS = 20_000;
+export const RECONNECT_TIMEOUT_MS = 10_000;
 
 function describeDelivery(event) {
   return `${event.node} ${event.event} ${getSegmentKey(event)} at ${event.t_ms}`;
