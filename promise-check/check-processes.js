@@ -9,6 +9,24 @@ function selectToleratedEvents(events, type) {
   return selectEvents(events, type).filter(({ t_ms }) => t_ms > startMs && t_ms < endMs);
 }
 
+/** Adds a skip by `node` at `timeMs` of the segment that is acknowledged `offset`-th after `timeMs`, from 0. */
+function addEarlySkip(events, node, timeMs, offset) {
+  const { stream, segment } = selectEvents(events, "saved").filter(({ t_ms }) => t_ms > timeMs).at(offset);
+  events.push({ event: "played", t_ms: timeMs, node, stream, segment, outcome: "skipped" });
+}
+
+/** Adds a skip `delayMs` after the restart of all servers began. */
+function skipInOutage(events, delayMs, offset) {
+  const { t_ms: stoppedMs } = findEvent(events, { event: "fault", node: "edge-1" });
+  addEarlySkip(events, "phone-0", stoppedMs + delayMs, offset);
+}
+
+/** Adds a skip `delayMs` after the first pause of heads ended, which lasts 2.5 s. */
+function skipAfterPause(events, delayMs, pausedNode) {
+  const { node, t_ms } = selectEvents(events, "resumed")[0];
+  addEarlySkip(events, pausedNode ? node : "phone-unpaused", t_ms + delayMs, 2);
+}
+
 const FULL = { outcome: "full" };
 const MUTATIONS = [
   ["incomplete", (events) => removeEvents(events, ({ event }) => event === "ended")],
@@ -45,6 +63,11 @@ const MUTATIONS = [
   ["lost-segment", (events) => (findEvent(events, { final: true, rendition: 5 }).event = "removed")],
   ["false-gap", (events) => events.push({ ...findEvent(events, FULL), event: "unused" })],
   ["lost-future", (events) => Object.assign(findEvent(events, FULL), { outcome: "skipped", t_ms: events[0].t_ms })],
+  ["lost-future", (events) => skipInOutage(events, 100, 3)],
+  ["lost-future", (events) => skipInOutage(events, 3000, -1)],
+  ["premature-skip", (events) => skipInOutage(events, 1000, 0)],
+  ["premature-skip", (events) => skipAfterPause(events, 200, true)],
+  ["premature-skip", (events) => skipAfterPause(events, 0, false)],
   ["match-time", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.deadline_ms += 3000))],
   ["match-time", (events) => selectEvents(events, "saved").forEach((event) => (event.deadline_ms -= 3_600_000))],
   ["publish-lag", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.t_ms += 1000))],

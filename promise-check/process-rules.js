@@ -21,6 +21,8 @@ const WARMUP_MS = 6000;
 /** A publisher is served through a follower within this time. */
 const REROUTE_LIMIT_MS = 1000;
 const OFFSET_WINDOW_MS = 20_000;
+/** Edges send four timelines per playout delay. A phone asks for the newest one only just before it would skip. */
+const TIMELINE_INTERVAL_MS = PLAYOUT_DELAY_MS / 4;
 const CAMERA_RETURN_LIMIT_MS = 5000;
 /** The documents promise no duration for these, so the values are this checker's own. */
 export const WITHDRAWAL_TIMEOUT_MS = 20_000;
@@ -287,6 +289,48 @@ export function listScoredSegments(events) {
     });
 }
 
+/**
+ * Returns a function that gives the earliest time at which a segment may be skipped: the end of its capture. If all
+ * servers restart with wrong clocks, none can measure the outage. The video that was spooled meanwhile then continues
+ * the old numbers with estimated capture times, so its bound is the end of that number on the old schedule.
+ */
+function createSkipBound(events, segments) {
+  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms;
+  const last = segments.findLast(({ savedMs }) => savedMs < stoppedMs);
+  const resumedMs = segments.find(({ savedMs }) => savedMs > stoppedMs)?.savedMs;
+  const { segment_ms: segmentMs } = findEvent(events, { event: "configured" });
+  return ({ segment, capturedMs }) => {
+    const scheduledMs = last?.capturedMs + (segment - last?.segment) * segmentMs;
+    const isSpooled = segment > last?.segment && capturedMs - segmentMs < resumedMs && scheduledMs < resumedMs;
+    return isSpooled ? scheduledMs : capturedMs;
+  };
+}
+
+/**
+ * Returns a predicate for the skips of a phone that could get no timeline during the preceding playout delay: because
+ * it was paused until the skip, or because all servers had stopped.
+ */
+function createIsolationPredicate(events) {
+  const faults = selectEvents(events, "fault");
+  const findFaultMs = (node, timeMs) => faults.findLast((fault) => fault.node === node && fault.t_ms <= timeMs)?.t_ms;
+  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms;
+  const edgesLostMs = findFaultMs("edge-1", stoppedMs);
+  const outages = [
+    ...selectEvents(events, "resumed").map(({ node, t_ms }) => ({
+      phone: node,
+      startMs: findFaultMs(node, t_ms),
+      endMs: t_ms + DEADLINE_TOLERANCE_MS,
+    })),
+    // From one playout delay after the fault on, isOriginSilenced applies.
+    { startMs: edgesLostMs, endMs: edgesLostMs + PLAYOUT_DELAY_MS },
+  ];
+  const minDurationMs = PLAYOUT_DELAY_MS - TIMELINE_INTERVAL_MS - DEADLINE_TOLERANCE_MS;
+  return ({ node, t_ms }) =>
+    outages.some(
+      ({ phone = node, startMs, endMs }) => phone === node && t_ms >= startMs + minDurationMs && t_ms <= endMs,
+    );
+}
+
 /** `isSteady` accepts an outcome after the faults have ended. */
 export function* checkPlayout(events, isSteady = (play) => play?.outcome === "full") {
   const segments = new Map(listSegments(events).map((item) => [item.segment, item]));
@@ -312,6 +356,8 @@ export function* checkPlayout(events, isSteady = (play) => play?.outcome === "fu
   const originFaultsMs = selectEvents(events, "fault")
     .filter(({ node }) => node.startsWith("origin"))
     .map(({ t_ms }) => t_ms);
+  const getSkipBoundMs = createSkipBound(events, [...segments.values()]);
+  const isIsolated = createIsolationPredicate(events);
   const lastPlays = new Map();
   for (const event of selectEvents(events, "started", "played")) {
     const previous = lastPlays.get(event.node);
@@ -323,8 +369,11 @@ export function* checkPlayout(events, isSteady = (play) => play?.outcome === "fu
       yield ["reference", `${describeDelivery(event)} lacks its reference frames`];
     }
     if (event.outcome === "skipped") {
-      if (event.t_ms < item.capturedMs) yield ["lost-future", `${describeDelivery(event)}: skipped before its capture`];
-      const isForced = () => isOriginSilenced(event.t_ms, PLAYOUT_DELAY_MS, originFaultsMs, publicationsMs);
+      if (event.t_ms < getSkipBoundMs(item)) {
+        yield ["lost-future", `${describeDelivery(event)}: skipped before its capture`];
+      }
+      const isForced = () =>
+        isOriginSilenced(event.t_ms, PLAYOUT_DELAY_MS, originFaultsMs, publicationsMs) || isIsolated(event);
       if (event.t_ms < item.deadlineMs - PLAYOUT_DELAY_MS && !isForced()) {
         yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
       }
