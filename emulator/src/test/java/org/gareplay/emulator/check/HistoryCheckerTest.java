@@ -443,6 +443,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void clusterWithoutAnyTowerLinkOwesOutcomesWhileAnotherClusterHasOne() {
+    history.removeEvents(Played.class).addOnline(0, 2);
+    cutTowerLinks(List.of(0, 1), 0, 59_000);
+    assertThat(findViolations()).hasSize(3 * 3);
+  }
+
+  @Test
+  void venueThatLosesEveryTowerLinkStillOwesTheOutcomesThatWereDueBefore() {
+    history.removeEvents(Played.class);
+    cutTowerLinks(List.of(0, 1), 6500, 59_000);
+    assertThat(findViolations()).hasSize(2 * 2);
+  }
+
+  @Test
   void runWithoutFaultsThatPublishesNothingBreaksPlayout() {
     history.removeEvents(Played.class).removeEvents(Published.class);
     assertBroken(Promise.PLAYOUT, "no scored segment was published");

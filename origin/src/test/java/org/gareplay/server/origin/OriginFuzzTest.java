@@ -14,6 +14,7 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs on mutations of real traffic and files; with {@code JAZZER_FUZZ=1} they seed the fuzzer. */
@@ -78,13 +79,50 @@ class OriginFuzzTest {
         try {
           cluster.getOrigin(id).onReplicaMessage(cluster.nowUs, (id + 1) % 3, message);
         } catch (StorageFormatException e) {
-          // A well-formed request with another log's checksum must stop the replica.
+          // A well-formed request that contradicts the committed log must stop the replica.
+          assertThat(isAppendRequest(message)).as("the message is an append request").isTrue();
           assertThat(e).hasMessageContaining("contradicts this replica's");
         }
       }
       cluster.publisher.onMessage(cluster.nowUs, 0, message);
       cluster.feed.onMessage(cluster.nowUs, 0, message);
       assertThat(cluster.published).as("segments published without any fsync").isEmpty();
+    }
+  }
+
+  /** The message type is RAFT, and two indexes and the term precede Raft's own type. */
+  private static boolean isAppendRequest(byte[] message) {
+    return message[1] == 2 && message[2 + 3 * Integer.BYTES] == 1;
+  }
+
+  /** The stop that {@link #shouldSurviveAnyMessage} accepts never follows from the own history. */
+  @Test
+  void shouldSurviveRepetitionOfEveryAppendRequestAfterFailover() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      List<byte[]> requests = new ArrayList<>();
+      cluster.messageFilter =
+          (receiverId, message) ->
+              receiverId >= 3
+                  || message.length <= 2 + 3 * Integer.BYTES
+                  || !isAppendRequest(message)
+                  || requests.add(message);
+      cluster.advanceMs(4500);
+      int formerLeaderId = cluster.getLeaderId();
+      cluster.setIsolated(formerLeaderId, true);
+      cluster.advanceMs(4000);
+      cluster.setIsolated(formerLeaderId, false);
+      cluster.advanceMs(2000);
+      int leaderId = cluster.getLeaderId();
+      assertThat(leaderId).isNotEqualTo(formerLeaderId);
+
+      assertThat(requests).hasSizeGreaterThan(20);
+      for (byte[] request : List.copyOf(requests)) {
+        cluster.getOrigin((leaderId + 1) % 3).onReplicaMessage(cluster.nowUs, leaderId, request);
+        cluster.getOrigin((leaderId + 2) % 3).onReplicaMessage(cluster.nowUs, leaderId, request);
+      }
+      cluster.advanceMs(2000);
+
+      cluster.assertConverged();
     }
   }
 
