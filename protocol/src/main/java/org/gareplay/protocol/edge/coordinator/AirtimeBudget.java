@@ -26,6 +26,13 @@ final class AirtimeBudget {
    */
   private static final double REUSE_SHARE = 0.95;
 
+  /**
+   * The reserve that many cameras approach under spatial reuse; one needs none, and four 15 %.
+   * Their finer steps fill any capacity, pushes borrow beyond it, and loss averages out less in
+   * each camera's part of the frames. See journal/reuse-capacity.md.
+   */
+  private static final double MAX_CAMERA_RESERVE = 0.2;
+
   private AirtimeBudget() {}
 
   /**
@@ -40,7 +47,10 @@ final class AirtimeBudget {
     double recentKbps = delivery.recentShare() * reliableKbps;
     double weakKbps = delivery.weakShare() * reliableKbps;
     if (spatialReuse) {
-      return Math.max(1, Math.min(REUSE_SHARE * recentKbps, weakKbps) * (1 - reserveShare));
+      double cameraReserve = MAX_CAMERA_RESERVE * (1 - 1.0 / Math.max(1, demands.streams().size()));
+      return Math.max(
+          1,
+          Math.min(REUSE_SHARE * recentKbps, weakKbps) * (1 - reserveShare) * (1 - cameraReserve));
     }
     double segmentRate =
         demands.streams().stream()

@@ -132,13 +132,18 @@ class ShareCutterTest {
   /** Ten slots are reused among 20 blocks. Repair and replays would displace deferred frames. */
   @ParameterizedTest
   @CsvSource({
-    "20, 0, false, true",
-    "20, 0, true, false",
-    "20, 50, false, false",
-    "10, 0, false, false"
+    "20, 0, false, false, true",
+    "20, 0, false, true, true",
+    "20, 0, true, false, false",
+    "20, 50, false, false, false",
+    "10, 0, false, false, false"
   })
   void shouldDeferWindowFramesOnlyIfTheyGetTheFreeTurns(
-      int blockCount, int contentionPercent, boolean replaying, boolean expectedDeferred) {
+      int blockCount,
+      int contentionPercent,
+      boolean replaying,
+      boolean pushed,
+      boolean expectedDeferred) {
     ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
     ClusterPart part = createLoadedPart(blockCount, 10, contentionPercent);
     network.origin.format = new StreamFormat(SEGMENT_MS, SEGMENT_MS, List.of(4000));
@@ -156,6 +161,7 @@ class ShareCutterTest {
                 segment.getGeneration(index),
                 segment.record(),
                 segment.contents().get(index));
+        entry = pushed ? entry.createPushedCopy(nowUs, segment.record(), 1) : entry;
         if (replaying) {
           cutter.cutReplayShare(nowUs, entry, 1, true, false, part, null);
         }
