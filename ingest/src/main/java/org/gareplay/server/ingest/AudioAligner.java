@@ -122,7 +122,7 @@ final class AudioAligner {
     minAggregatedLagUs = maxPacketUs + LOOKAHEAD_US;
   }
 
-  /** While pictures outrun real time, ffmpeg's audio thread can trail them by a second of video. */
+  /** While pictures outrun real time, their audio can trail them by a further second of video. */
   void setSoundRecent(boolean recent) {
     extraTimeoutUs = recent ? MAX_THREAD_LAG_US : 0;
   }

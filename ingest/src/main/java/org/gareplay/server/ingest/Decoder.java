@@ -173,6 +173,11 @@ final class Decoder implements AutoCloseable {
     return current != null && current.getInput().findsAudio(source) && audioMapped;
   }
 
+  /** Returns whether the current process is certain to decode audio after this picture. */
+  boolean hasAudioAfter(DecoderLog.Picture picture) {
+    return part != null && part.hasAudioAfter(picture.timestampUs());
+  }
+
   /** Returns whether the latest frame's part has audio, or a later one may. */
   boolean expectsAudio() {
     return audioExpected || hasAudio();

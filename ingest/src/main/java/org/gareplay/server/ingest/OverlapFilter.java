@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import static org.gareplay.server.ingest.PesHeader.subtractUs;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,6 @@ final class OverlapFilter {
 
   private static final int MAX_HELD_PICTURE_COUNT = 32;
   private static final long MAX_ROUNDING_ERROR_US = 1000;
-
-  /** Each process unwraps the 33 bits of MPEG's timestamps by itself. */
-  private static final long WRAP_US = (1L << 33) * 100 / 9;
 
   private final Queue<Decoder.Frame> ready = new ArrayDeque<>();
 
@@ -74,10 +73,6 @@ final class OverlapFilter {
         && cutUs != DecoderLog.NO_TIMESTAMP
         && distanceUs >= -MAX_ROUNDING_ERROR_US
         && distanceUs < MAX_REORDERING_US;
-  }
-
-  private static long subtractUs(long timestampUs, long otherUs) {
-    return Math.floorMod(timestampUs - otherUs + WRAP_US / 2, WRAP_US) - WRAP_US / 2;
   }
 
   private static long getTimestampUs(Decoder.Frame picture) {

@@ -62,6 +62,11 @@ interface Part {
     return false;
   }
 
+  /** Returns whether the content so far has an audio packet after this picture's packet. */
+  default boolean hasAudioAfter(long pictureUs) {
+    return false;
+  }
+
   /** Returns whether the content has ended for a change of tracks. */
   default boolean isReplaced() {
     return false;

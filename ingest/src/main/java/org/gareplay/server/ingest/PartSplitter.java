@@ -94,6 +94,7 @@ final class PartSplitter implements Demuxer.PacketSink {
     }
     cache.addPacket(packet);
     if (part != null) {
+      part.recordPacket(packet);
       output.write(packet.bytes());
       return;
     }
@@ -119,6 +120,7 @@ final class PartSplitter implements Demuxer.PacketSink {
       audio = packet.track();
     }
     if (part != null && !changed && held.isEmpty()) {
+      part.recordPacket(packet);
       output.write(packet.bytes());
       return;
     }
@@ -158,6 +160,7 @@ final class PartSplitter implements Demuxer.PacketSink {
             input.toSplitPart(demuxer.getFormat(), firstAudio != null, audioExpected),
             firstAudio == null ? null : firstAudio.track());
     PipedPart started = new PipedPart(partInput, ++partCount, audioExpected);
+    held.forEach(started::recordPacket);
     part = started;
     output = new BufferedOutputStream(started.getPipe(), BUFFER_BYTES);
     listener.accept(started);

@@ -14,6 +14,14 @@ record PesHeader(
   static final int PREFIX_BYTES = 6;
   private static final int TIMESTAMP_BYTES = 5;
 
+  /** Each reader unwraps the 33 bits of a timestamp by itself. */
+  private static final long WRAP_US = (1L << 33) * 100 / 9;
+
+  /** Returns the difference of the smallest magnitude, modulo the range of a timestamp. */
+  static long subtractUs(long timestampUs, long otherUs) {
+    return Math.floorMod(timestampUs - otherUs + WRAP_US / 2, WRAP_US) - WRAP_US / 2;
+  }
+
   /** Returns null unless a header starts at {@code offset}. */
   static @Nullable PesHeader parseHeader(byte[] bytes, int offset) {
     ByteBuffer fields = ByteBuffer.wrap(bytes);

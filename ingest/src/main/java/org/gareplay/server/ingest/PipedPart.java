@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import java.io.InputStream;
+import org.gareplay.server.ingest.Demuxer.Packet;
 
 /** A part whose bytes a {@link ByteStreamSource} writes while they are decoded. */
 final class PipedPart implements Part {
@@ -10,6 +11,10 @@ final class PipedPart implements Part {
   private volatile long cutUs = DecoderLog.NO_TIMESTAMP;
   private volatile boolean replaced;
   private volatile boolean audioExpected;
+  private volatile boolean audioRecorded;
+
+  /** The lowest timestamp of the video packets since the latest audio packet, if there are any. */
+  private volatile long audioSuccessorUs = DecoderLog.NO_TIMESTAMP;
 
   /** {@code number} counts a {@link PartSplitter}'s parts from 1, and is 0 for a whole stream. */
   PipedPart(Input input, int number, boolean audioExpected) {
@@ -25,6 +30,20 @@ final class PipedPart implements Part {
   /** Declares that the container has announced audio since this part started. */
   void markAudioExpected() {
     audioExpected = true;
+  }
+
+  /** Records the order of the media. Must precede the write of {@code packet} to the pipe. */
+  void recordPacket(Packet packet) {
+    long successorUs = audioSuccessorUs;
+    long decodingUs = packet.decodingUs();
+    if (!packet.track().video()) {
+      audioSuccessorUs = DecoderLog.NO_TIMESTAMP;
+      audioRecorded = true;
+    } else if (decodingUs != DecoderLog.NO_TIMESTAMP
+        && (successorUs == DecoderLog.NO_TIMESTAMP
+            || PesHeader.subtractUs(decodingUs, successorUs) < 0)) {
+      audioSuccessorUs = decodingUs;
+    }
   }
 
   /** Declares that another part follows. Must precede the end of the bytes. */
@@ -61,6 +80,14 @@ final class PipedPart implements Part {
   @Override
   public boolean expectsAudio() {
     return audioExpected;
+  }
+
+  @Override
+  public boolean hasAudioAfter(long pictureUs) {
+    long successorUs = audioSuccessorUs;
+    return audioRecorded
+        && (successorUs == DecoderLog.NO_TIMESTAMP
+            || PesHeader.subtractUs(pictureUs, successorUs) < 0);
   }
 
   @Override

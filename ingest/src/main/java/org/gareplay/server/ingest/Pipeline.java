@@ -60,6 +60,9 @@ final class Pipeline implements AutoCloseable {
 
   private long soundUs;
 
+  /** The time spent waiting for frames since the latest sound, or the part's first frame. */
+  private long soundWaitUs;
+
   private long untimedPictureCount;
   private long latestPictureUs = Long.MIN_VALUE;
   private final AtomicLong picturelessUs = new AtomicLong();
@@ -244,11 +247,11 @@ final class Pipeline implements AutoCloseable {
     int partCount = 0;
     long pictureCount = 0;
     HeldPicture onlyPicture = null;
-    long latestSoundNs = 0;
     for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
+      soundWaitUs = frame.event() instanceof DecoderLog.Sound ? 0 : soundWaitUs + frame.waitedUs();
       if (partCount != decoder.getPartCount()) {
         partCount = decoder.getPartCount();
-        latestSoundNs = System.nanoTime();
+        soundWaitUs = 0;
         startPart();
       }
       if (!audioExpected && decoder.expectsAudio()) {
@@ -256,10 +259,7 @@ final class Pipeline implements AutoCloseable {
         synchroniser.expectAudio(decoder.getSource().hasBatchedAudio());
       }
       completeness.addFrame(frame.event());
-      long nowNs = System.nanoTime();
-      latestSoundNs = frame.event() instanceof DecoderLog.Sound ? nowNs : latestSoundNs;
-      synchroniser.setAudioAge(
-          decoder.hasAudio() ? (nowNs - latestSoundNs) / 1000 : Long.MAX_VALUE);
+      synchroniser.setAudioWait(getAudioWaitUs(frame.event()));
       handleWait(frame.waitedUs());
       sourceWaitUs += soundUs > 0 ? frame.waitedUs() : 0;
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
@@ -294,6 +294,19 @@ final class Pipeline implements AutoCloseable {
     if (onlyPicture != null) {
       repeatPicture(onlyPicture);
     }
+  }
+
+  /**
+   * Returns the time for which the source has sent no audio. Time that this host needs to decode or
+   * encode is no evidence that audio is absent. See journal/bugs/bug-busy-host-loses-sound.md.
+   */
+  private long getAudioWaitUs(DecoderLog.Event event) {
+    if (!decoder.hasAudio()) {
+      return Long.MAX_VALUE;
+    }
+    return event instanceof DecoderLog.Picture picture && decoder.hasAudioAfter(picture)
+        ? 0
+        : soundWaitUs;
   }
 
   /** Runs until {@link #close}, as fast as the chunks are read. */

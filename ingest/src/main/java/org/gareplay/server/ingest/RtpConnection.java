@@ -28,15 +28,16 @@ final class RtpConnection implements ByteConnection {
   /** Three seconds at 28 Mbit/s, during which a decoder can start. */
   private static final int QUEUE_LENGTH = 8192;
 
-  /** The default of ffmpeg's {@code max_delay} for RTP. */
-  private static final long REORDERING_TIMEOUT_NS = 100_000_000;
+  /** Releases the payloads behind a gap if no further packet arrives. */
+  private static final long IDLE_TIMEOUT_NS = 1_000_000_000;
+
+  private record Datagram(ByteBuffer bytes, long arrivalNs) {}
 
   private final InputUrl url;
-  private final Channel<ByteBuffer> packets = new Channel<>(QUEUE_LENGTH);
+  private final Channel<Datagram> packets = new Channel<>(QUEUE_LENGTH);
   private final RtpReorderQueue queue = new RtpReorderQueue();
   private final List<DatagramChannel> sockets = new ArrayList<>();
   private ByteBuffer payload = ByteBuffer.allocate(0);
-  private long gapDeadlineNs;
   private boolean bound;
   private boolean accepted;
   private boolean closed;
@@ -99,7 +100,9 @@ final class RtpConnection implements ByteConnection {
           "rtp-receiver",
           () -> {
             media.receive(datagram.clear());
-            return ByteBuffer.wrap(Arrays.copyOf(datagram.array(), datagram.position()));
+            return new Datagram(
+                ByteBuffer.wrap(Arrays.copyOf(datagram.array(), datagram.position())),
+                System.nanoTime());
           });
     } catch (IOException e) {
       throw new InvalidVideoException("cannot bind " + url.getName() + ": " + e.getMessage());
@@ -118,17 +121,17 @@ final class RtpConnection implements ByteConnection {
 
   /** Queues a packet or skips a gap. Returns false at the end of the bytes. */
   private boolean receivePacket() throws IOException {
-    boolean gap = queue.hasGap();
-    ByteBuffer packet;
+    Datagram datagram;
     try {
-      packet = gap ? packets.takeItem(gapDeadlineNs - System.nanoTime()) : packets.takeItem();
+      datagram = queue.hasGap() ? packets.takeItem(IDLE_TIMEOUT_NS) : packets.takeItem();
     } catch (TimeoutException lost) {
-      queue.skipGap();
+      queue.skipGaps();
       return true;
     }
-    if (packet == null) {
+    if (datagram == null) {
       return false;
     }
+    ByteBuffer packet = datagram.bytes();
     ByteBuffer content = findPayload(packet);
     if (content == null) {
       return true;
@@ -137,13 +140,7 @@ final class RtpConnection implements ByteConnection {
       return accepted;
     }
     accepted = true;
-    queue.addPayload(packet.getInt(8), packet.getChar(2), content);
-    if (!gap) {
-      // Later gaps share this deadline, so that steady loss adds up to no delay.
-      gapDeadlineNs = System.nanoTime() + REORDERING_TIMEOUT_NS;
-    } else if (queue.hasGap() && System.nanoTime() - gapDeadlineNs > 0) {
-      queue.skipGap();
-    }
+    queue.addPayload(packet.getInt(8), packet.getChar(2), content, datagram.arrivalNs());
     return true;
   }
 

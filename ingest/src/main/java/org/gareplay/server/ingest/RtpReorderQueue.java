@@ -14,6 +14,9 @@ final class RtpReorderQueue {
 
   private static final int MAX_DROPOUT = 3000;
 
+  /** The default of ffmpeg's {@code max_delay} for RTP. */
+  private static final long REORDERING_TIMEOUT_NS = 100_000_000;
+
   private final Queue<ByteBuffer> ready = new ArrayDeque<>();
   private final NavigableMap<Long, ByteBuffer> waitingByIndex = new TreeMap<>();
   private @Nullable Integer sourceId;
@@ -21,15 +24,23 @@ final class RtpReorderQueue {
   /** The next sequence number, extended beyond 16 bits. */
   private long nextIndex;
 
-  void addPayload(int ssrc, int sequenceNumber, ByteBuffer payload) {
+  private long gapDeadlineNs;
+
+  /**
+   * Skips a gap that is still open after a packet whose {@code arrivalNs} exceeds the timeout. So a
+   * pause of the sender or of the caller loses no packet.
+   */
+  void addPayload(int ssrc, int sequenceNumber, ByteBuffer payload, long arrivalNs) {
+    if (!hasGap()) {
+      // Later gaps share this deadline, so that steady loss adds up to no delay.
+      gapDeadlineNs = arrivalNs + REORDERING_TIMEOUT_NS;
+    }
     int distance = (short) (sequenceNumber - nextIndex);
     if (sourceId == null
         || sourceId != ssrc
         || distance < -MAX_MISORDER
         || distance > MAX_DROPOUT) {
-      while (hasGap()) {
-        skipGap();
-      }
+      skipGaps();
       sourceId = ssrc;
       nextIndex = sequenceNumber;
       distance = 0;
@@ -38,6 +49,9 @@ final class RtpReorderQueue {
       waitingByIndex.put(nextIndex + distance, payload);
       releasePayloads();
     }
+    if (arrivalNs - gapDeadlineNs > 0) {
+      skipGaps();
+    }
   }
 
   /** Returns whether payloads wait for a missing predecessor. */
@@ -45,10 +59,12 @@ final class RtpReorderQueue {
     return !waitingByIndex.isEmpty();
   }
 
-  /** Gives up the earliest missing packets. Requires {@link #hasGap}. */
-  void skipGap() {
-    nextIndex = waitingByIndex.firstKey();
-    releasePayloads();
+  /** Gives up all missing packets. */
+  void skipGaps() {
+    while (hasGap()) {
+      nextIndex = waitingByIndex.firstKey();
+      releasePayloads();
+    }
   }
 
   @Nullable ByteBuffer pollPayload() {

@@ -118,9 +118,9 @@ final class Synchroniser {
     audio.expectLongPackets(MAX_RTP_PACKET_US);
   }
 
-  /** Reports the real time since the latest audio, or else since the first frame. */
-  void setAudioAge(long ageUs) {
-    audio.setSoundRecent(ageUs < MIN_LIVE_AUDIO_TIMEOUT_US);
+  /** Reports the time spent waiting for the source since its latest audio. */
+  void setAudioWait(long waitUs) {
+    audio.setSoundRecent(waitUs < MIN_LIVE_AUDIO_TIMEOUT_US);
   }
 
   /** Must precede the first picture; audio may come earlier. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RtpReorderQueueTest {
   private final RtpReorderQueue queue = new RtpReorderQueue();
+  private long arrivalNs;
 
   @Test
   void ordersPacketsAcrossTheWrapAndDropsDuplicates() {
@@ -22,10 +23,32 @@ class RtpReorderQueueTest {
     addPackets(1, 7, 9, 10);
     assertThat(pollSequenceNumbers()).containsExactly(7);
 
-    queue.skipGap();
+    queue.skipGaps();
     addPackets(1, 8, 11);
 
     assertThat(pollSequenceNumbers()).containsExactly(9, 10, 11);
+  }
+
+  @Test
+  void keepsAPacketThatFillsItsGapAfterAPause() {
+    addPackets(1, 7, 9);
+    arrivalNs = 500_000_000;
+    addPackets(1, 8, 10);
+
+    assertThat(pollSequenceNumbers()).containsExactly(7, 8, 9, 10);
+  }
+
+  @Test
+  void skipsAllGapsAtTheFirstArrivalAfterTheTimeout() {
+    addPackets(1, 7, 9);
+    arrivalNs = 100_000_000;
+    addPackets(1, 11);
+    assertThat(pollSequenceNumbers()).containsExactly(7);
+
+    arrivalNs++;
+    addPackets(1, 12, 8);
+
+    assertThat(pollSequenceNumbers()).containsExactly(9, 11, 12);
   }
 
   @Test
@@ -39,7 +62,8 @@ class RtpReorderQueueTest {
 
   private void addPackets(int ssrc, int... sequenceNumbers) {
     for (int number : sequenceNumbers) {
-      queue.addPayload(ssrc, number, ByteBuffer.allocate(Integer.BYTES).putInt(0, number));
+      queue.addPayload(
+          ssrc, number, ByteBuffer.allocate(Integer.BYTES).putInt(0, number), arrivalNs);
     }
   }
 

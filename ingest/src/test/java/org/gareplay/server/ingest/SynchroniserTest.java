@@ -42,7 +42,7 @@ class SynchroniserTest {
   private boolean rtp;
   private int announcementPictureIndex;
   private LongPredicate audioWithheld = timeUs -> false;
-  private long audioAgeUs = Long.MAX_VALUE;
+  private long audioWaitUs = Long.MAX_VALUE;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
@@ -203,7 +203,7 @@ class SynchroniserTest {
 
   @Test
   void waitsForTheAudioThreadDuringABurst() throws IOException {
-    audioAgeUs = 0;
+    audioWaitUs = 0;
     picturesPerAudioPacket = 30;
     playSource();
     for (long timeMs = 0; timeMs < 28_000; timeMs += 20) {
@@ -287,7 +287,7 @@ class SynchroniserTest {
     if (rtp) {
       synchroniser.expectRtp();
     }
-    synchroniser.setAudioAge(audioAgeUs);
+    synchroniser.setAudioWait(audioWaitUs);
     long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;

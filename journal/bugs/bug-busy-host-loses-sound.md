@@ -1,0 +1,21 @@
+# A busy host replaced sound that had arrived with silence
+
+- **Found by:** One failure of `TrackChangeTest` in CI, whose first 100 ms were silent. The row with MPEG-PS failed again at the first try on two busy cores.
+- **Cause:** A pack of that stream holds 16 pictures, and their audio follows it. That exceeds the timeout of 0.5 s of video, so the sound survived only by the [extension for bursts](bug-k34-ffmpeg-9-loses-first-sound.md), which ended after 150 ms on the wall clock. The start of the encoders falls into that time.
+- **Wrong guess:** A lost RTP packet. That row had its own defect, below.
+- **Test:** `SlowDecoderTest`, `RtpReorderQueueTest`.
+
+| Change | Pause of the pipeline | Pauses of the decoder |
+|---|---|---|
+| None | Loses the first 0.1 s | Loses sound |
+| The 150 ms count only the waits for the decoder | Complete | Loses 0.5 s of tone in 3 s |
+| **Also: the extension applies to each picture that precedes an audio packet which the splitter has passed on** | Complete | Complete |
+
+The second rule reads no clock. It covers MPEG-TS, MPEG-PS and FLV; for other containers, Java does not see the packets, and only the first applies.
+
+An unlimited wait for such audio was not built: a track whose packets do not decode would then delay all video by 3.5 s, instead of once by 1 s.
+
+## RTP
+
+The reordering timeout of 100 ms ran on the reader's clock. After a pause of the reader, as behind a full pipe, it skipped packets that were already queued.
+It now compares arrival times, and only a later packet ends it, so a pause of the sender between two swapped packets loses neither. Without a further packet, it ends after 1 s.
