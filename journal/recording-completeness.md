@@ -26,6 +26,13 @@ Two independent mechanisms, so that a gap in the first is an error and not a los
 | Count packets without a timestamp by their duration | Refused 3 complete files in 15: ffprobe's H.264 parser cuts MPEG-2 on the same PID into many packets. They count nothing. |
 | Count from the first key frame | Refused a capture that joins a stream with intra refresh, whose first 0.7 s give no picture. That refresh is exempt. |
 
+Two further complete recordings were refused:
+
+| Recording | Cause | Change |
+|---|---|---|
+| A capture cut from intra refresh with three B-frames | x264 declares the refresh in pictures, and the decoder counts only reference pictures. It started after 1.4 s, and the exemption ended at the next recovery point, after 1 s. | The exemption spans five periods, unless the decoder starts exactly at one of the later key frames, as it does after groups that it cannot decode. |
+| Seed 1508: silent video on the PID of earlier sound | ffprobe keeps a PID's first medium, and its MP2 parser cut the pictures into 0.9 s of sound. | The listing reads each PES packet's stream id, and counts those as a further video track. Ignoring them would have hidden their loss in HLS. |
+
 ## What the property test found
 
 `SplicePropertyTest` joins numbered frames and tones in 13 containers. Besides the above:

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a recording holds, from ffprobe's pass over the packets of all its tracks. */
 final class PacketListing {
@@ -36,6 +38,12 @@ final class PacketListing {
   /** The demuxer of MPEG-TS marks the packet that precedes a jump of the continuity counter. */
   private static final Pattern COUNTER_JUMP =
       Pattern.compile("Packet corrupt \\(stream = (\\d{1,4}), dts = (\\d{1,11})\\)");
+
+  /** The side data of a packet in which a PES packet of MPEG-TS starts. */
+  private static final Pattern PES_STREAM_ID = Pattern.compile("[|:]id=(\\d{1,3})");
+
+  /** Follows the index of an audio track, to name the video that has taken over its PID. */
+  private static final String SUCCESSOR_SUFFIX = "v";
 
   /** What the demuxer can report. */
   enum Defect {
@@ -60,6 +68,8 @@ final class PacketListing {
   private final Map<String, PacketTrack> tracks = new ConcurrentHashMap<>();
   private final List<String> videoIndexes = new ArrayList<>();
   private final List<String> audioIndexes = new ArrayList<>();
+  private final List<String> successorIndexes = new ArrayList<>();
+  private final Set<String> replacedAudioIndexes = new HashSet<>();
   private final Set<Defect> defects = ConcurrentHashMap.newKeySet();
   private final Set<String> codecs = new HashSet<>();
   private long packetCount;
@@ -116,7 +126,9 @@ final class PacketListing {
 
   /** Returns the video track that is decoded, and then the others. */
   List<PacketTrack> listVideoTracks() {
-    return videoIndexes.stream().map(this::getTrack).toList();
+    return Stream.concat(videoIndexes.stream(), successorIndexes.stream())
+        .map(this::getTrack)
+        .toList();
   }
 
   /** Returns the audio track that {@code input} selects, and then those that could replace it. */
@@ -154,7 +166,7 @@ final class PacketListing {
     arguments.addAll(
         formatArguments(
             "-of compact -show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,size,flags"
-                + ":stream=index,codec_name,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
+                + ":packet_side_data=id:stream=index,codec_name,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
     CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
     try (FfmpegProcess process =
         new FfmpegProcess(
@@ -198,17 +210,20 @@ final class PacketListing {
       long durationUs = Math.max(0, parseTimeUs(fields, "duration_time"));
       endUs = Math.max(endUs, Math.max(decodeUs, presentationUs) + durationUs);
       String flags = fields.getOrDefault("flags", "");
-      getTrack(fields.getOrDefault("stream_index", ""))
-          .addPacket(
-              new PacketTrack.Packet(
-                  packetCount++,
-                  decodeUs,
-                  presentationUs,
-                  durationUs,
-                  line.contains("codec_type=video")
-                      && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
-                  flags.contains("K"),
-                  flags.contains("D")));
+      PacketTrack track = findPacketTrack(fields.getOrDefault("stream_index", ""), line);
+      if (track == null) {
+        return;
+      }
+      track.addPacket(
+          new PacketTrack.Packet(
+              packetCount++,
+              decodeUs,
+              presentationUs,
+              durationUs,
+              line.contains("codec_type=video")
+                  && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
+              flags.contains("K"),
+              flags.contains("D")));
     } else if (line.startsWith("stream|") && line.contains("attached_pic=0")) {
       String index = fields.getOrDefault("index", "");
       codecs.add(fields.getOrDefault("codec_name", ""));
@@ -216,12 +231,32 @@ final class PacketListing {
         videoIndexes.add(index);
       } else if (line.contains("codec_type=audio") && !audioIndexes.contains(index)) {
         audioIndexes.add(index);
+        if (tracks.containsKey(index + SUCCESSOR_SUFFIX)) {
+          successorIndexes.add(index + SUCCESSOR_SUFFIX);
+        }
       }
     } else if (line.startsWith("format|")) {
       format = fields.getOrDefault("format_name", "").split(",", -1)[0];
       byteCount = Long.parseLong(fields.getOrDefault("size", "0").replace("N/A", "0"));
       declaredUs = Math.max(0, parseTimeUs(fields, "duration"));
     }
+  }
+
+  /**
+   * ffprobe keeps the first medium of a PID, so its audio parser cuts each picture of a later video
+   * track into several packets. Returns null for all but one of those.
+   */
+  private @Nullable PacketTrack findPacketTrack(String index, String line) {
+    Matcher streamId = PES_STREAM_ID.matcher(line);
+    if (!line.contains("codec_type=audio") || !streamId.find()) {
+      return replacedAudioIndexes.contains(index) ? null : getTrack(index);
+    }
+    if (PesHeader.isVideo(Integer.parseInt(streamId.group(1)))) {
+      replacedAudioIndexes.add(index);
+      return getTrack(index + SUCCESSOR_SUFFIX);
+    }
+    replacedAudioIndexes.remove(index);
+    return getTrack(index);
   }
 
   private static long parseTimeUs(Map<String, String> fields, String name) {

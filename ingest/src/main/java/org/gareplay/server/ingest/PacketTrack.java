@@ -8,10 +8,17 @@ final class PacketTrack {
   /** Longer than the timestamps' jitter, and than the delay of reordered pictures. */
   private static final long MIN_GAP_US = 150_000;
 
+  private static final long MAX_ROUNDING_US = 1000;
   private static final int MAX_INTERVAL_COUNT = 100;
 
   /** A shorter track of a multiplex can precede all packets of a concurrent one. */
   private static final long MIN_INTERLEAVED_US = 500_000;
+
+  /**
+   * x264 declares the length of an intra refresh in pictures, of which a decoder counts only the
+   * reference pictures. With three B-frames in a row, it waits a little over four times as long.
+   */
+  private static final int MAX_REFRESH_PERIOD_COUNT = 5;
 
   /**
    * One packet.
@@ -38,7 +45,7 @@ final class PacketTrack {
   private boolean started;
   private boolean joinedLate;
   private long firstKeyUs;
-  private long secondKeyUs = Long.MAX_VALUE;
+  private final List<Long> laterKeysUs = new ArrayList<>();
   private boolean leading = true;
   private long firstIndex;
   private long lastIndex;
@@ -54,8 +61,8 @@ final class PacketTrack {
       firstKeyUs = packet.presentationUs();
       joinedLate |= !started;
       firstIndex = packet.index();
-    } else if (packet.key() && secondKeyUs == Long.MAX_VALUE) {
-      secondKeyUs = packet.presentationUs();
+    } else if (packet.key() && laterKeysUs.size() < MAX_REFRESH_PERIOD_COUNT) {
+      laterKeysUs.add(packet.presentationUs());
     }
     long timestampUs =
         packet.decodeUs() == DecoderLog.NO_TIMESTAMP ? packet.presentationUs() : packet.decodeUs();
@@ -87,11 +94,18 @@ final class PacketTrack {
 
   /**
    * Returns the time for which a recording that has joined a stream with intra refresh has no whole
-   * picture after its first key frame, if {@code firstPictureUs} can be the end of that.
+   * picture after its first key frame, if {@code firstPictureUs} can be the end of that. A decoder
+   * that starts at a later key frame has instead failed on the groups before it.
    */
   long measureRefreshUs(long firstPictureUs) {
     boolean timed = firstKeyUs != DecoderLog.NO_TIMESTAMP;
-    return joinedLate && timed && firstPictureUs > firstKeyUs && firstPictureUs <= secondKeyUs
+    boolean refreshed =
+        laterKeysUs.isEmpty()
+            || (firstPictureUs <= laterKeysUs.get(laterKeysUs.size() - 1)
+                && laterKeysUs.stream()
+                    .skip(1)
+                    .noneMatch(keyUs -> Math.abs(keyUs - firstPictureUs) < MAX_ROUNDING_US));
+    return joinedLate && timed && firstPictureUs > firstKeyUs && refreshed
         ? firstPictureUs - firstKeyUs
         : 0;
   }

@@ -54,6 +54,10 @@ record PesHeader(
   }
 
   boolean isVideo() {
+    return isVideo(streamId);
+  }
+
+  static boolean isVideo(int streamId) {
     return streamId >> 4 == 0xe;
   }
 

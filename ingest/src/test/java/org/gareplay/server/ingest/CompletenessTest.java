@@ -150,6 +150,7 @@ class CompletenessTest {
         "-map 0 -map 1 -map 0 -map 1 -f mp4",
         "-output_ts_offset -0.7 -f mov",
         "-intra-refresh 1 -g 15 -bsf:v noise=drop=lt(n\\,12) -f mpegts",
+        "-intra-refresh 1 -g 10 -bf 3 -bsf:v noise=drop=lt(n\\,4) -f mpegts",
         "-bsf:v noise=drop=lt(n\\,12) -f mpegts"
       })
   void acceptsACompleteFile(String options) throws IOException {

@@ -52,7 +52,8 @@ class SplicePropertyTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  @ValueSource(longs = {66, 274, 885}) // MPEG-PS: a change of size, and splices within a group.
+  // MPEG-PS: a change of size, and splices within a group. MPEG-TS: video on the PID of sound.
+  @ValueSource(longs = {66, 274, 885, 1508})
   void savesEverythingOrFails(long seed) throws IOException {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Container container = List.of(Container.values()).get((int) (seed % Container.values().length));
