@@ -145,4 +145,4 @@ A host that suddenly becomes more than about twice too slow still drops video, b
 ## Captions
 
 The pictures pass Java as raw frames, without their side data. Parsing the bitstream in Java would have covered only the three containers that it demultiplexes, so the decoder has a third output: each picture as one macroblock of H.264, with its captions.
-Nothing waits for that output, so captions can lead their picture by the decoder's queue of a few frames, and those of a recording's last frames can be lost. Chromium does not decode them from Media Source Extensions, so the page does.
+No picture waits for that output, so captions can lead their picture by the decoder's queue of a few frames. Those of the last frames [were lost at first](bugs/bug-last-captions.md). Chromium does not decode them from Media Source Extensions, so the page does.

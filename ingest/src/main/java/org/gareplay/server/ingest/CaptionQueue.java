@@ -19,6 +19,7 @@ final class CaptionQueue {
   /** A minute of both fields, which the longest fragment of a source can hold. */
   private static final int MAX_BYTES = 60 * 60 * Captions.TRIPLET_BYTES;
 
+  private static final int MAX_FRAME_BYTES = Captions.MAX_TRIPLET_COUNT * Captions.TRIPLET_BYTES;
   private static final int START_CODE_BYTES = 3;
 
   private final ByteBuffer triplets = ByteBuffer.allocate(MAX_BYTES);
@@ -32,18 +33,22 @@ final class CaptionQueue {
         videoStream);
   }
 
-  /** Reads that output on a new thread, until its end. */
-  void startReader(Channel.Producer<ByteBuffer> output) {
+  /** Returns a new thread that reads that output until its end. */
+  Thread startReader(Channel.Producer<ByteBuffer> output) {
     Thread reader = new Thread(() -> readUnits(output), "decoder-captions");
     reader.setDaemon(true);
     reader.start();
+    return reader;
+  }
+
+  /** Returns how many calls of {@link #takeTriplets} empty the queue. */
+  synchronized int countFrames() {
+    return (triplets.position() + MAX_FRAME_BYTES - 1) / MAX_FRAME_BYTES;
   }
 
   /** Removes and returns as many triplets as fit into a frame. */
   synchronized byte[] takeTriplets() {
-    byte[] taken =
-        new byte
-            [Math.min(triplets.position(), Captions.MAX_TRIPLET_COUNT * Captions.TRIPLET_BYTES)];
+    byte[] taken = new byte[Math.min(triplets.position(), MAX_FRAME_BYTES)];
     triplets.flip().get(taken).compact();
     return taken;
   }

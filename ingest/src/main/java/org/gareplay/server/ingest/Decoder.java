@@ -325,6 +325,9 @@ final class Decoder implements AutoCloseable {
   }
 
   private void endPart(Part current, DecoderProcess decoder) throws IOException {
+    if (pictureDecoded) {
+      decoder.awaitCaptions();
+    }
     try {
       decoder.checkExit();
     } catch (InvalidVideoException e) {

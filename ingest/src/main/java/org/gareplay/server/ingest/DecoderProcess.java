@@ -4,6 +4,7 @@ import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,6 +37,7 @@ final class DecoderProcess implements AutoCloseable {
   private final @Nullable InputStream content;
   private final OutputSocket socket = new OutputSocket();
   private final @Nullable OutputSocket captionSocket;
+  private @Nullable Thread captionReader;
   private final FfmpegProcess process;
   private final Channel<DecoderLog.Event> events = new Channel<>(AUDIO_QUEUE_LENGTH);
   private final DecoderLog log = new DecoderLog(events::addItem);
@@ -56,7 +58,7 @@ final class DecoderProcess implements AutoCloseable {
     if (captionSocket != null) {
       arguments.addAll(CaptionQueue.listOutputArguments(getVideoStream(input)));
       arguments.add(captionSocket.getUrl());
-      captions.startReader(captionSocket::readBytes);
+      captionReader = captions.startReader(captionSocket::readBytes);
     }
     try {
       process =
@@ -103,6 +105,18 @@ final class DecoderProcess implements AutoCloseable {
 
   byte @Nullable [] takePicture() throws IOException {
     return pictures.takeItem();
+  }
+
+  /** Waits until all captions are queued. The process must have opened its outputs, and exited. */
+  void awaitCaptions() throws InterruptedIOException {
+    try {
+      if (captionReader != null) {
+        captionReader.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the captions");
+    }
   }
 
   /** Waits for the exit, and throws the failure of the content or of ffmpeg. */

@@ -81,7 +81,7 @@ final class EncoderLadder implements AutoCloseable {
 
   /** Blocks while an encoder is far behind. {@code picture} is retained and must not change. */
   void writePicture(byte[] picture) throws IOException {
-    boolean keyFrame = pictureCount % plan.getFramesPerGop() == 0;
+    boolean keyFrame = isKeyFrame(pictureCount);
     if (keyFrame && nextLevel != level) {
       level = nextLevel;
       starting = true;
@@ -95,6 +95,15 @@ final class EncoderLadder implements AutoCloseable {
       adaptLevel(chooser);
     }
     pictureCount++;
+  }
+
+  /** Returns how many further pictures can carry the captions that are queued. */
+  int countCaptionPictures() {
+    int count = 0;
+    for (int remainingCount = captions.countFrames(); remainingCount > 0; count++) {
+      remainingCount -= isKeyFrame(pictureCount + count) ? 0 : 1;
+    }
+    return count;
   }
 
   /** Makes the encoders return their remaining frames. */
@@ -129,6 +138,10 @@ final class EncoderLadder implements AutoCloseable {
   public void close() {
     videoEncoders.forEach(RenditionEncoder::close);
     audioEncodersByKbps.values().forEach(Encoder::close);
+  }
+
+  private boolean isKeyFrame(long pictureIndex) {
+    return pictureIndex % plan.getFramesPerGop() == 0;
   }
 
   private void adaptLevel(LevelChooser levels) throws IOException {

@@ -194,7 +194,9 @@ final class Pipeline implements AutoCloseable {
         copyFrames();
       } finally {
         writePictures();
-        synchroniser.finishOutput(decoder.getIndexedEndUs());
+        EncoderLadder encoders = ladder.getNow(null);
+        synchroniser.finishOutput(
+            decoder.getIndexedEndUs(), encoders == null ? 0 : encoders.countCaptionPictures());
       }
       failure.complete(
           ladder.isDone() || startFilter != null

@@ -214,13 +214,13 @@ final class Synchroniser {
 
   /**
    * A recording's last picture lasts until its sound ends, or until timestamp {@code
-   * declaredEndUs}.
+   * declaredEndUs}. Any source's is repeated at least {@code minRepeatCount} times.
    */
-  void finishOutput(long declaredEndUs) throws IOException {
+  void finishOutput(long declaredEndUs, int minRepeatCount) throws IOException {
     if (output == null || previousPicture == null) {
       return;
     }
-    StillWriter still = startLastStill(output, previousPicture, declaredEndUs);
+    StillWriter still = startLastStill(output, previousPicture, declaredEndUs, minRepeatCount);
     audio.finishAudio(output.timeline(), still);
     still.finishStill();
   }
@@ -233,14 +233,16 @@ final class Synchroniser {
   /** Like {@link #finishOutput}, but the next picture continues the output. */
   void endPart(long declaredEndUs) throws IOException {
     if (output != null && previousPicture != null && !partEnded) {
-      StillWriter still = startLastStill(output, previousPicture, declaredEndUs);
+      StillWriter still =
+          startLastStill(output, previousPicture, declaredEndUs, /* minRepeatCount= */ 0);
       audio.endPart(output.timeline(), still);
       still.finishStill();
       partEnded = true;
     }
   }
 
-  private StillWriter startLastStill(Output started, byte[] picture, long declaredEndUs) {
+  private StillWriter startLastStill(
+      Output started, byte[] picture, long declaredEndUs, int minRepeatCount) {
     long lastPictureUs = started.timeline().getLatestTimestampUs();
     long soundUs =
         Math.min(
@@ -250,7 +252,8 @@ final class Synchroniser {
     long declaredUs = declaredEndUs - lastPictureUs;
     long stillUs = Math.max(soundUs, declaredUs <= maxStillUs ? declaredUs : 0);
     boolean kept = stillUs > 2 * MIN_AUDIO_LEAD_US && isRecorded();
-    return started.startStill(picture, started.timeline().finishPictures(kept ? stillUs : 0));
+    return started.startStill(
+        picture, started.timeline().finishPictures(kept ? stillUs : 0, minRepeatCount));
   }
 
   private boolean mayBeLive() {

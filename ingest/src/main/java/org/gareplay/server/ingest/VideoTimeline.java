@@ -70,11 +70,12 @@ final class VideoTimeline {
 
   /**
    * Returns how often to repeat the last picture so that it lasts as long as the one before, or
-   * {@code minDurationUs}.
+   * {@code minDurationUs}; at least {@code minRepeatCount}.
    */
-  int finishPictures(long minDurationUs) {
+  int finishPictures(long minDurationUs, int minRepeatCount) {
     intervalUs = Math.max(intervalUs, minDurationUs);
-    int repeatCount = (int) Math.round(countFramesUntil(getSourceEndUs()));
+    int repeatCount =
+        (int) Math.max(minRepeatCount, Math.round(countFramesUntil(getSourceEndUs())));
     frameCount += repeatCount;
     return repeatCount;
   }

@@ -322,7 +322,7 @@ class SynchroniserTest {
       synchroniser.addPicture(videoClock.applyAsLong(nowUs), picture);
       audioLagsMs.add(nowUs / 1000 - audio.size() / Decoder.BYTES_PER_SAMPLE / 48);
     }
-    synchroniser.finishOutput(0);
+    synchroniser.finishOutput(0, 0);
     audioOutput = ByteBuffer.wrap(audio.toByteArray());
     lostSoundUs = synchroniser.getLostSoundUs();
   }
