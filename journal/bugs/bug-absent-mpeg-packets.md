@@ -20,10 +20,32 @@
 - **A loss whose result is a valid recording.** MPEG-PS without one whole group of pictures and its sound has the bytes of an edited one: each group starts a pack, and nothing counts the packs. The same holds for MPEG-TS if the pictures before a key frame take a multiple of 16 packets: with a variable frame rate, the muxer writes those very bytes for a pause. Refusing these would refuse every screen recording.
 - **The last frames,** because a capture may end anywhere.
 
+## Damage near a part's ends
+
+The decoder's report precedes its picture by up to 16 threads, so by its position it cannot be told from that of a cut first or last picture. At first, all reports within 20 pictures of a part's ends were ignored.
+
+| Option | Result |
+|---|---|
+| The frame's flag | ffmpeg 5.1 copies it between threads before it is set. |
+| Match the report to its packet by the thread's address in the log | Not built: a line loses that prefix whenever it follows a partial line of another thread, so the result would depend on scheduling. |
+| A second decoding with one thread | Not built: every cut capture would be decoded twice. |
+| **Ask the container whether there is a cut** | MPEG-TS that starts with a whole key frame, or ends with stuffing, has no cut there, and HLS has none at its end. A cut explains one report. MPEG-2 has no frame threads, so its window is 4 pictures. |
+
+Files of 60 pictures lacked 16 packets within one picture, at nine positions (eight near an end), or one pack at three positions near the end. With 16 threads, the check reported:
+
+| Video | MPEG-TS, before | After | MPEG-PS, before | After |
+|---|---|---|---|---|
+| MPEG-2 | 3 of 9 | 9 | 0 of 3 | 2 |
+| H.264 with CABAC, three slices, open groups | 3 of 9 | 9 | 0 of 3 | 0 |
+| H.264 with CABAC, one slice | 1 of 9 | 4 | 1 of 3 | 1 |
+| HEVC | 0 of 9 | 0 | | |
+
+Of 29 captures that were only cut, 28 pass, before and after. The other starts within a frame of MP2, and its decoder then refuses several false frames.
+
 ## What this check does not see
 
-- The decoder's report precedes its picture by up to 16 threads, so it cannot be told from that of a cut first or last picture within 20 pictures of a part's ends. ffmpeg 5.1 has a flag on the frame, but copies it between threads before it is set. A second decoding with one thread was not built: it would double an upload's cost.
-- ffmpeg's HEVC decoder conceals nothing, so it may not report 16 packets that are absent within a picture.
+- Damage among the first 20 pictures of a capture that starts within a group, and one damaged picture among the last 20 of one that ends within a picture. MPEG-PS counts as both.
+- Bytes that are absent within an arithmetically coded slice, if the rest decodes as a valid picture. With every `-err_detect` flag, ffmpeg logged nothing for eight of the nine HEVC files, nor for two of the three undetected H.264 files that were tried. Only a picture hash could show it, which encoders omit by default. `AbsentPacketTest` has a test that is expected to fail.
 - One loss in 64 before a key frame leaves both counters at 0 or 1, and passes if the decoder does not see it.
 
 ## Cost

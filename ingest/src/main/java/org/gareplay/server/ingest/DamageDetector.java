@@ -2,45 +2,48 @@ package org.gareplay.server.ingest;
 
 /**
  * Finds absent packets in the decoders' reports, where the container does not number them. A
- * capture may start and end within a frame, so reports at either end of a process do not count. See
+ * capture may start and end within a frame, so reports that such a cut explains do not count. See
  * journal/bugs/bug-absent-mpeg-packets.md.
  */
 final class DamageDetector {
-  /** A report precedes its picture by up to 16 decoding threads and the reordered pictures. */
-  private static final int MAX_PICTURE_DELAY = 20;
+  /** The pictures that can follow the last one in decoding order, including that one. */
+  private static final int MAX_REORDERING_DELAY = 4;
+
+  /** With these, a report precedes its picture by so many further pictures. */
+  private static final int MAX_FRAME_THREAD_COUNT = 16;
 
   /** The resampler can emit a block after the last frame. */
   private static final int MAX_SOUND_DELAY = 2;
 
   /** The state of one medium in the current process. */
   private static final class Medium {
-    private final int maxFrameDelay;
     private boolean started;
-    private boolean reported;
-    private int laterFrameCount;
-
-    Medium(int maxFrameDelay) {
-      this.maxFrameDelay = maxFrameDelay;
-    }
+    private int reportCount;
+    private int remainingFrameCount;
 
     /** Returns whether this frame proves that a reported one was not the last. */
     boolean addFrame() {
       started = true;
-      return reported && ++laterFrameCount > maxFrameDelay;
+      return reportCount > 0 && --remainingFrameCount < 0;
     }
 
-    void addReport() {
-      reported |= started;
+    /** At most {@code maxFrameDelay} frames follow a report on the last one. */
+    void addReport(int maxFrameDelay) {
+      if (started && reportCount++ == 0) {
+        remainingFrameCount = maxFrameDelay;
+      }
     }
   }
 
-  private Medium video = new Medium(MAX_PICTURE_DELAY);
-  private Medium audio = new Medium(MAX_SOUND_DELAY);
+  private Medium video = new Medium();
+  private Medium audio = new Medium();
+  private boolean startConcealed;
   private boolean damaged;
 
   void startProcess() {
-    video = new Medium(MAX_PICTURE_DELAY);
-    audio = new Medium(MAX_SOUND_DELAY);
+    video = new Medium();
+    audio = new Medium();
+    startConcealed = false;
   }
 
   void addEvent(DecoderLog.Event event) {
@@ -48,11 +51,18 @@ final class DamageDetector {
       damaged |= video.addFrame();
     } else if (event instanceof DecoderLog.Sound) {
       damaged |= audio.addFrame();
-    } else if (event instanceof DecoderLog.IncompletePicture) {
-      video.addReport();
+    } else if (event instanceof DecoderLog.IncompletePicture report) {
+      // The first pictures of an open group rightly lack a reference.
+      startConcealed |= report.concealed() && !video.started;
+      video.addReport(MAX_REORDERING_DELAY + (report.frameThreads() ? MAX_FRAME_THREAD_COUNT : 0));
     } else if (event instanceof DecoderLog.DecodingError error && error.audio()) {
-      audio.addReport();
+      audio.addReport(MAX_SOUND_DELAY);
     }
+  }
+
+  /** See {@link Part#hasWholeStart} and {@link Part#hasWholeEnd}. A cut end explains one report. */
+  void endProcess(boolean wholeStart, boolean wholeEnd) {
+    damaged |= (wholeStart && startConcealed) || video.reportCount > (wholeEnd ? 0 : 1);
   }
 
   boolean isDamaged() {

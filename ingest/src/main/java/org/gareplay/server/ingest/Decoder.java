@@ -194,7 +194,7 @@ final class Decoder implements AutoCloseable {
         || (hasEndedPrematurely() && (hasSize() || source.isSegmented() || parts.isRecording()));
   }
 
-  /** Returns whether a frame in the middle of a part has lacked bytes or its reference. */
+  /** Returns whether a frame has lacked bytes or its reference, and no cut explains that. */
   boolean isDamaged() {
     return damage.isDamaged();
   }
@@ -340,6 +340,7 @@ final class Decoder implements AutoCloseable {
     if (!pictureDecoded || hasEndedPrematurely()) {
       repeatedPart = null;
     }
+    damage.endProcess(current.hasWholeStart(), current.hasWholeEnd() || source.isSegmented());
     overlap.endPart(current.getCutUs());
     skipPart(current);
   }

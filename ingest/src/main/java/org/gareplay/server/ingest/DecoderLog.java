@@ -91,11 +91,13 @@ final class DecoderLog {
 
   /** The decoders of MPEG video, H.264 and HEVC lack a picture's bytes or its reference. */
   private static final Pattern INCOMPLETE_PICTURE =
-      Pattern.compile("concealing \\d+ DC, |Frame num gap \\d|Could not find ref with POC ");
+      Pattern.compile(
+          "(?<concealed>concealing \\d+ DC, )|Frame num gap \\d|Could not find ref with POC ");
 
   /** A video decoder initialises itself, as that of MPEG-2 does for another aspect ratio. */
   private static final String DECODER_START = " chosen by get_format().";
 
+  private static final String MPEG2_CONTEXT = "[mpeg2video @ ";
   private static final String HTTP_REQUEST = "[debug] request: GET ";
   private static final String MISSING_DASH_SEGMENT = "[warning] Failed to open fragment";
   private static final String FRAGMENT_HEADER = ", using it for dts";
@@ -130,8 +132,13 @@ final class DecoderLog {
   /** A decoder has refused a packet. */
   record DecodingError(boolean audio) implements Event {}
 
-  /** The video decoder has replaced bytes or a reference that it lacks. */
-  record IncompletePicture() implements Event {}
+  /**
+   * The video decoder has replaced something that it lacks.
+   *
+   * @param concealed whether that is the picture's own bytes, and not a reference
+   * @param frameThreads whether the decoder may work on several pictures at once
+   */
+  record IncompletePicture(boolean concealed, boolean frameThreads) implements Event {}
 
   /** MPEG-TS has a new version of its list of tracks. */
   record ProgramChange() implements Event {}
@@ -271,6 +278,7 @@ final class DecoderLog {
       return;
     }
     Matcher error = DECODING_ERROR.matcher(line);
+    Matcher incomplete = INCOMPLETE_PICTURE.matcher(line);
     if (line.contains(NEW_AUDIO)) {
       listener.accept(new UndeclaredAudio());
     } else if (error.lookingAt()) {
@@ -284,8 +292,10 @@ final class DecoderLog {
       listener.accept(new UnmappedAudio());
     } else if (MISSING_CHANNEL.matcher(line).find()) {
       listener.accept(new MissingChannel());
-    } else if (INCOMPLETE_PICTURE.matcher(line).find()) {
-      listener.accept(new IncompletePicture());
+    } else if (incomplete.find()) {
+      listener.accept(
+          new IncompletePicture(
+              incomplete.group("concealed") != null, !line.startsWith(MPEG2_CONTEXT)));
     } else if (line.contains(DECODER_START)) {
       resized |= decoderStarted;
       decoderStarted = true;

@@ -21,6 +21,7 @@ interface Demuxer {
    * @param decodingUs the timestamps of the first frame that starts here, or {@link
    *     DecoderLog#NO_TIMESTAMP}
    * @param entryPoint whether the latest unit has a key frame that needs no earlier packet
+   * @param endsPicture whether the container shows that a picture ends here; only MPEG-TS does
    */
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   record Packet(
@@ -30,10 +31,11 @@ interface Demuxer {
       boolean startsUnit,
       long decodingUs,
       long presentationUs,
-      boolean entryPoint) {
+      boolean entryPoint,
+      boolean endsPicture) {
     static Packet ofAudio(Track track, byte[] declaration, byte[] bytes) {
       long none = DecoderLog.NO_TIMESTAMP;
-      return new Packet(track, declaration, bytes, true, none, none, false);
+      return new Packet(track, declaration, bytes, true, none, none, false, false);
     }
   }
 

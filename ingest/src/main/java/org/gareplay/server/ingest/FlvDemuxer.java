@@ -157,7 +157,8 @@ final class FlvDemuxer implements Demuxer {
             true,
             decodingUs,
             decodingUs,
-            keyFrame));
+            keyFrame,
+            /* endsPicture= */ false));
   }
 
   private Configuration selectConfiguration(int type, Track track) {

@@ -67,6 +67,16 @@ interface Part {
     return false;
   }
 
+  /** Returns whether the content certainly starts with a whole key frame. */
+  default boolean hasWholeStart() {
+    return false;
+  }
+
+  /** Returns whether the content, once it has ended, certainly ends with a whole picture. */
+  default boolean hasWholeEnd() {
+    return false;
+  }
+
   /** Returns whether the content has ended for a change of tracks. */
   default boolean isReplaced() {
     return false;

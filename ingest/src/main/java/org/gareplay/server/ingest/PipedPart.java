@@ -12,6 +12,10 @@ final class PipedPart implements Part {
   private volatile boolean replaced;
   private volatile boolean audioExpected;
   private volatile boolean audioRecorded;
+  private volatile boolean wholeStart;
+  private volatile boolean wholeEnd;
+  private long videoUnitCount;
+  private boolean entryPointRecorded;
 
   /** The lowest timestamp of the video packets since the latest audio packet, if there are any. */
   private volatile long audioSuccessorUs = DecoderLog.NO_TIMESTAMP;
@@ -32,14 +36,22 @@ final class PipedPart implements Part {
     audioExpected = true;
   }
 
-  /** Records the order of the media. Must precede the write of {@code packet} to the pipe. */
+  /** Must precede the write of {@code packet} to the pipe. */
   void recordPacket(Packet packet) {
-    long successorUs = audioSuccessorUs;
-    long decodingUs = packet.decodingUs();
     if (!packet.track().video()) {
       audioSuccessorUs = DecoderLog.NO_TIMESTAMP;
       audioRecorded = true;
-    } else if (decodingUs != DecoderLog.NO_TIMESTAMP
+      return;
+    }
+    videoUnitCount += packet.startsUnit() ? 1 : 0;
+    entryPointRecorded |= packet.entryPoint();
+    wholeEnd = packet.endsPicture();
+    if (videoUnitCount == 1) {
+      wholeStart = entryPointRecorded && packet.endsPicture();
+    }
+    long successorUs = audioSuccessorUs;
+    long decodingUs = packet.decodingUs();
+    if (decodingUs != DecoderLog.NO_TIMESTAMP
         && (successorUs == DecoderLog.NO_TIMESTAMP
             || PesHeader.subtractUs(decodingUs, successorUs) < 0)) {
       audioSuccessorUs = decodingUs;
@@ -88,6 +100,16 @@ final class PipedPart implements Part {
     return audioRecorded
         && (successorUs == DecoderLog.NO_TIMESTAMP
             || PesHeader.subtractUs(pictureUs, successorUs) < 0);
+  }
+
+  @Override
+  public boolean hasWholeStart() {
+    return wholeStart;
+  }
+
+  @Override
+  public boolean hasWholeEnd() {
+    return wholeEnd;
   }
 
   @Override

@@ -241,7 +241,8 @@ final class ProgramStreamDemuxer implements Demuxer {
               true,
               header.decodingUs(),
               header.presentationUs(),
-              found != null));
+              found != null,
+              /* endsPicture= */ false));
     }
     if (!mayReplaceSelection()) {
       releasePackets(sink);

@@ -114,7 +114,7 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
       checkPictureStep(packet);
     }
     pictureMerged = !packet.startsUnit() && (pictureMerged || pictureEnded);
-    pictureEnded = hasStuffing(packet.bytes());
+    pictureEnded = packet.endsPicture();
     if (packet.entryPoint()) {
       entered = true;
       video.unexplainedPid = -1;
@@ -135,12 +135,6 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
     }
     pictureUs = packet.decodingUs();
     pictureStepUs = stepUs;
-  }
-
-  /** An adaptation field without flags has no other purpose. */
-  private static boolean hasStuffing(byte[] packet) {
-    int offset = TransportStreamDemuxer.getPayloadOffset(packet);
-    return offset == 5 || (offset > 5 && (packet[5] == 0 || packet[offset - 1] == -1));
   }
 
   private void addAudio(Packet packet) {

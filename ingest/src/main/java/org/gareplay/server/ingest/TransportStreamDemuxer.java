@@ -191,6 +191,15 @@ final class TransportStreamDemuxer implements Demuxer {
     return (packet[3] & 0x10) == 0 ? PACKET_BYTES : Math.min(PACKET_BYTES, offset);
   }
 
+  /**
+   * Nearly every picture's last packet has stuffing. An adaptation field without flags has no other
+   * purpose.
+   */
+  private static boolean hasStuffing(byte[] packet) {
+    int offset = getPayloadOffset(packet);
+    return offset == 5 || (offset > 5 && (packet[5] == 0 || packet[offset - 1] == -1));
+  }
+
   private void readPacket(byte[] packet, PacketSink sink) throws IOException {
     int pid = getPid(packet);
     int offset = getPayloadOffset(packet);
@@ -258,7 +267,15 @@ final class TransportStreamDemuxer implements Demuxer {
         selector.recordCodec(declaration, found);
       }
       sink.addPacket(
-          new Packet(unit.track(), unit.declaration(), packet, false, none, none, found != null));
+          new Packet(
+              unit.track(),
+              unit.declaration(),
+              packet,
+              false,
+              none,
+              none,
+              found != null,
+              hasStuffing(packet)));
     }
   }
 
@@ -285,7 +302,8 @@ final class TransportStreamDemuxer implements Demuxer {
             true,
             header.decodingUs(),
             header.presentationUs(),
-            found != null || (codec == null && randomAccess));
+            found != null || (codec == null && randomAccess),
+            hasStuffing(packet));
     sink.addPacket(videoUnit);
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recordings of 3 s, with a key frame every 15 frames, from which whole packets are removed. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -78,6 +79,8 @@ class AbsentPacketTest {
   @ParameterizedTest
   @CsvSource({
     "-c:v libx264,256,40,1",
+    "-c:v libx264,256,0,8",
+    "-c:v libx264,256,87,1",
     "-c:v mpeg2video,256,45,1",
     "-c:v libx264,256,40,0",
     "-g 1,256,40,0",
@@ -93,6 +96,12 @@ class AbsentPacketTest {
 
     assertThat(findLoss(removePackets(bytes, packets.subList(firstIndex, firstIndex + 16))))
         .contains("is damaged");
+  }
+
+  @Test
+  @ExpectedToFail("An arithmetic decoder takes the remaining bytes for a valid picture")
+  void failsIfSixteenPacketsAreAbsentWithinAnHevcPicture() throws IOException {
+    failsIfSixteenPacketsAreAbsent(HEVC + ":pools=none:frame-threads=1", VIDEO_PID, 40, 1);
   }
 
   @ParameterizedTest
