@@ -22,3 +22,13 @@ With the first rule switched off, the 206 tests of live sources still pass, so n
 
 The reordering timeout of 100 ms ran on the reader's clock. After a pause of the reader, as behind a full pipe, it skipped packets that were already queued.
 It now compares arrival times, and only a later packet ends it, so a pause of the sender between two swapped packets loses neither. Without a further packet, it ends after 1 s.
+
+## The other clocks
+
+| Decision | State |
+|---|---|
+| `OverloadGuard` skips video that is an input timeout late | With a short timeout, one pause of the host cost video that it could have caught up. The limit is now at least 3 s. |
+| An HTTP source without a duration is a recording if it arrives at twice real time | Unchanged: nothing else tells it from a camera. A decoder that pauses for half of the sound so far makes it drop a still period. |
+| MJPEG gets its timestamps from its arrival | Unchanged: it has no others. |
+
+`CameraTest.loopsFileNoFasterThanRealTime` started its clock after the camera's, so a pause between the two could fail it. It now starts first, and allows 1 ms instead of 10.

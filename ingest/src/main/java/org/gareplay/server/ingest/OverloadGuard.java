@@ -18,6 +18,9 @@ final class OverloadGuard {
 
   private static final long MIN_PROGRESS_US = 100_000;
 
+  /** A host that is fast enough catches up after a pause, such as the start of its encoders. */
+  private static final long MIN_LAG_LIMIT_US = 3_000_000;
+
   private final long maxLagUs;
   private boolean started;
   private long previousNowUs;
@@ -28,7 +31,7 @@ final class OverloadGuard {
   private long progressLagUs;
 
   OverloadGuard(Duration maxLag) {
-    maxLagUs = maxLag.toMillis() * 1000;
+    maxLagUs = Math.max(MIN_LAG_LIMIT_US, maxLag.toMillis() * 1000);
   }
 
   /** Accounts for the source's next picture, and returns whether to encode it. */

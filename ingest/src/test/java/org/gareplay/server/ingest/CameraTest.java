@@ -36,11 +36,13 @@ class CameraTest {
   void loopsFileNoFasterThanRealTime() throws IOException {
     Path file =
         TestVideos.createVideo(directory.resolve("goal: 1 'x'.mp4"), "-f lavfi -i testsrc2=d=0.7");
-    try (Camera camera = FfmpegCamera.open(new CameraInput(file.toString(), null, true), FORMAT)) {
-      long startNs = System.nanoTime();
+    Camera.Opener opener =
+        FfmpegCamera.prepareInput(new CameraInput(file.toString(), null, true), FORMAT);
+    long startNs = System.nanoTime();
+    try (Camera camera = opener.openCamera()) {
       assertThat(readSegment(camera).getDurationMs()).isEqualTo(2000);
       assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-          .isGreaterThan(Duration.ofMillis(1990));
+          .isGreaterThan(Duration.ofMillis(1999));
     }
   }
 

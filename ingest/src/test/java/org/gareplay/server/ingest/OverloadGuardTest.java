@@ -3,6 +3,7 @@ package org.gareplay.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +34,16 @@ class OverloadGuardTest {
       }
     }
     assertThat(encodedCount).isBetween(100 * minPercent, 100 * maxPercent);
+  }
+
+  @Test
+  void skipsNothingAfterAPauseThatExceedsAShortInputTimeout() {
+    OverloadGuard guard = new OverloadGuard(Duration.ofSeconds(1));
+    long nowUs = 0;
+    for (int index = 0; index < 100; index++) {
+      nowUs = Math.max(nowUs, index * TIMESTAMP_STEP_US) + (index == 1 ? 2_000_000 : DECODING_US);
+
+      assertThat(guard.admitPicture(nowUs, index * TIMESTAMP_STEP_US)).isTrue();
+    }
   }
 }
