@@ -36,7 +36,7 @@ class DeliveryQuotaTest {
     for (int step = 0; step < 100; step++) {
       int previousCount = countDeliveredSegments();
       network.runFor(500);
-      assertThat(countDeliveredSegments() - previousCount).isLessThanOrEqualTo(2);
+      assertThat(countDeliveredSegments() - previousCount).isLessThanOrEqualTo(4);
     }
     assertThat(phone.fetchedClipIndexes)
         .isEqualTo(IntStream.range(0, SEGMENT_COUNT).boxed().toList());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeliveryQuota {
   /** The segment that exceeds this is the last of its poll. */
-  private static final int MAX_BYTE_COUNT = 128 * 1024;
+  private static final int MAX_BYTE_COUNT = 256 * 1024;
 
   private final SegmentCache cache;
   private int byteCount;
