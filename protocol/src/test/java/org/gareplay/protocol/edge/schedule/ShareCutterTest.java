@@ -112,6 +112,22 @@ class ShareCutterTest {
         .isEqualTo(share.symbols().size() + share.recodedCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.3, true, 4.5", "0.9, false, 3"})
+  void shouldBroadcastMoreRecordsWherePhonesCannotAskForThem(
+      double deliveryShare, boolean expectedClosed, double expectedCopyCount) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(4, 2, 7));
+    venue.setDelivery(deliveryShare);
+    venue.runFor(10 * SECOND_US);
+    ZoneSchedule zone = venue.getSchedule().getZone(0);
+    ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
+
+    assertThat(zone.load().spare().contentionPercent() == 0).isEqualTo(expectedClosed);
+    assertThat(ShareCutter.getBroadcastCount(part, 1))
+        .isCloseTo(
+            expectedCopyCount * zone.load().redundancy() * part.getSlotShare(), within(1e-9));
+  }
+
   @Test
   void shouldNotSpanSegmentThatWasNotRelayed() {
     assertThat(listSpans(10, false, 2)).containsOnly(1, 2);
