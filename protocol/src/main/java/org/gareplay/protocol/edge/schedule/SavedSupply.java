@@ -1,9 +1,12 @@
 package org.gareplay.protocol.edge.schedule;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.roster.Head;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.time.Times;
@@ -21,6 +24,12 @@ final class SavedSupply {
   /** Phones request 6 s of a backlog at a time. If that takes longer, they fall behind. */
   private static final int MAX_RECOVERY_TRANSFER_MS = 8000;
 
+  /** A recovery keeps its further heads and slots while two renewals of a request are lost. */
+  private static final long HOLD_US = 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
+
+  /** Fewer recovering phones finish in time by taking turns at one downloader slot. */
+  private static final int MIN_REFUSED_PHONE_COUNT = 3;
+
   private final ContentCatalogue catalogue;
   private final Counters counters;
   private final List<Head> heads;
@@ -30,6 +39,9 @@ final class SavedSupply {
 
   /** When a phone last asked the tower for past live video. */
   private long recoveryRequestedAtUs = Times.NEVER_US;
+
+  /** When such a request last found no free downloader slot. */
+  private final Map<Integer, Long> refusedAtUsByPhoneId = new HashMap<>();
 
   private long recoveryBacklogAtUs = Times.NEVER_US;
   private long furtherDownlinkUntilUs = Times.NEVER_US;
@@ -52,14 +64,27 @@ final class SavedSupply {
     return replays;
   }
 
-  /** Notes that a phone has asked the tower for past live video. */
-  void onRecoveryRequest(long nowUs) {
+  /**
+   * Notes that a phone has asked the tower for past live video.
+   *
+   * @param admissible whether a downloader slot is free for it
+   */
+  void onRecoveryRequest(long nowUs, int phoneId, boolean admissible) {
     recoveryRequestedAtUs = nowUs;
+    if (!admissible) {
+      refusedAtUsByPhoneId.put(phoneId, nowUs);
+    }
   }
 
   /** Returns how far ahead a recovery may book the turns, or 0 without one. */
   long getRecoveryHorizonUs(long nowUs) {
     return replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0;
+  }
+
+  /** Returns whether a recovery needs more downloader slots, for heads or for direct downloads. */
+  boolean isRecoverySlow(long nowUs) {
+    refusedAtUsByPhoneId.values().removeIf(refusedAtUs -> nowUs - refusedAtUs > HOLD_US);
+    return isDownlinkLimited(nowUs) || refusedAtUsByPhoneId.size() >= MIN_REFUSED_PHONE_COUNT;
   }
 
   /** Returns whether the heads' downlinks limit a recovery. */
@@ -71,9 +96,9 @@ final class SavedSupply {
   void reviewDownlinks(long nowUs, ClusterPart part) {
     boolean limited =
         isDownlinkLimited(nowUs)
-            || (part.hasSpareAirtime() && isTowerTooSlow(nowUs, part.zone().load().towerDemand()));
+            || (part.hasSpareAirtime() && isTowerTooSlow(nowUs, part.zone().load()));
     if (limited && replays.hasRecovery(nowUs)) {
-      furtherDownlinkUntilUs = nowUs + 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
+      furtherDownlinkUntilUs = nowUs + HOLD_US;
     }
   }
 
@@ -122,8 +147,11 @@ final class SavedSupply {
   }
 
   /** Phones ask the tower only once they are late, but a long backlog shows that at once. */
-  private boolean isTowerTooSlow(long nowUs, double towerDemand) {
-    return towerDemand > 1
+  private boolean isTowerTooSlow(long nowUs, Load load) {
+    double towerDemand = load.towerDemand();
+    // Further heads take the slots of direct downloads, and add nothing where the radio is the
+    // limit.
+    return towerDemand > Math.max(1, load.airtimeDemand() / 2)
         && (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US
             || towerDemand * replays.getRecoveryMs(nowUs) > MAX_RECOVERY_TRANSFER_MS);
   }
