@@ -68,10 +68,6 @@ public final class DownloaderShares {
     censuses.addLast(new Census(phoneCounts));
   }
 
-  public boolean hasCensus() {
-    return !censuses.isEmpty();
-  }
-
   /**
    * Returns the part of {@code slotCount} that a block with phones may use.
    *

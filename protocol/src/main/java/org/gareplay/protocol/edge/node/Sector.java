@@ -41,9 +41,6 @@ final class Sector {
    */
   private static final int SLOW_RECOVERY_HEAD_COUNT = 3;
 
-  /** A block with this many phones per head keeps its heads beside most other blocks. */
-  private static final int PHONES_PER_UNCOUNTED_HEAD = 8;
-
   private final EdgeHost host;
   private final ContentCatalogue catalogue;
   private final Downlink downlink;
@@ -278,7 +275,6 @@ final class Sector {
           Math.min(
               DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
               getDownloaderShare(regularShares, block) / 2);
-      regularCount = Math.min(regularCount, getUncountedHeadLimit(entry.getValue().roster));
       int headCount = (int) Math.max(1, Math.min(optionalCount, regularCount));
       headCounts.put(block, headCount);
       freeCount += optionalCount - headCount;
@@ -303,18 +299,6 @@ final class Sector {
       }
     }
     return headCounts;
-  }
-
-  /**
-   * Limits the heads that a small block gains before the first census, which would otherwise find
-   * most of them surplus. A sector's only block has all slots in any case.
-   */
-  private int getUncountedHeadLimit(ClusterRoster roster) {
-    return blockCount == 1 || regularShares.hasCensus()
-        ? Integer.MAX_VALUE
-        : Math.max(
-            roster.listHeadIds().size(),
-            1 + roster.getSessions().size() / PHONES_PER_UNCOUNTED_HEAD);
   }
 
   void onOwnerReport(long nowUs, byte[] message) {
