@@ -33,9 +33,8 @@ final class RandomFaultRun {
      */
     DATABLE,
     /**
-     * The preferred edge fails too. Datable faults hit heads, because standbys watch only the
-     * senders that an edge has listed. They tell a cut link only once they have reached the other
-     * edge, so that fault has {@link RandomFaultRun#EDGE_CHANGE_US} more.
+     * The preferred edge fails too, beside datable faults. Standbys tell a cut link only once they
+     * have reached the other edge, so that fault has {@link RandomFaultRun#EDGE_CHANGE_US} more.
      */
     WITH_EDGE
   }
@@ -112,7 +111,6 @@ final class RandomFaultRun {
     List<TestPhone> senders =
         listSenders().stream()
             .filter(phone -> network.getNowUs() - startTimesUs.get(phone) > SECOND_US / 5)
-            .filter(phone -> faults != Faults.WITH_EDGE || isAssignedHead(phone))
             .toList();
     if (senders.isEmpty() && faults == Faults.WITH_EDGE) {
       return;
@@ -131,10 +129,6 @@ final class RandomFaultRun {
       boolean delayed = faults == Faults.WITH_EDGE && faultIndex == TOWER_CUT_INDEX;
       deadlinesUs.add(network.getNowUs() + SECOND_US + (delayed ? EDGE_CHANGE_US : 0));
     }
-  }
-
-  private static boolean isAssignedHead(TestPhone phone) {
-    return phone.getAssignment().headIds().contains(phone.id);
   }
 
   private List<TestPhone> listSenders() {

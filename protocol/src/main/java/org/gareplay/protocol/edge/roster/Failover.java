@@ -367,11 +367,13 @@ final class Failover {
     long aliveAtUs = term.overdue ? term.heardAtUs + SURVIVAL_US : Times.NEVER_US;
     boolean waiting = isWaitingForReports(nowUs, term);
     long maxTier = waiting ? pool.getTier(nowUs, pool.standbys.get(0)) : Long.MAX_VALUE;
+    // Any other loss may be an outage that ends within the round trip of a standby's dismissal.
+    boolean mute = term.loss == Loss.TRANSMITTER && !term.overdue;
     Predicate<Candidate> eligible =
         standby ->
             standby.session.getHeardAtUs() > aliveAtUs
                 && pool.getTier(nowUs, standby) <= maxTier
-                && !standby.isDismissalPending()
+                && (!standby.isDismissalPending() || (mute && !standby.isDraining(nowUs)))
                 && !(waiting && standby.isDraining(nowUs))
                 && (term.attemptCount == 0
                     || standby.unheardTermEndUs < Math.max(term.lostAtUs, nowUs - RETENTION_US))

@@ -26,11 +26,14 @@ final class RosterView {
   record Loss(int phoneId, int position, long servedAtUs, boolean suspect) {}
 
   private static final class Sender {
-    /** Whether the edge lists it. Another one has started by itself, and is not watched yet. */
+    /** Whether the edge lists it. Another one has started by itself. */
     boolean listed;
 
     /** Whether the edge has listed it in its term. Without that listing, its term has ended. */
     boolean wasListed;
+
+    /** Whether a standby has announced its own start, and no edge has sent evidence since. */
+    boolean announced;
 
     int position = HeadAssignment.NO_POSITION;
     int successorId = HeadAssignment.VACANT;
@@ -48,6 +51,10 @@ final class RosterView {
 
     boolean suspectAtEdge;
     boolean receiverLost;
+
+    boolean isWatched() {
+      return listed || announced;
+    }
 
     /** A sender without a tower link is no worse than an observer that is not {@code linked}. */
     boolean isSuspect(boolean linked) {
@@ -84,6 +91,10 @@ final class RosterView {
   void onEvidence(long nowUs, ServiceEvidence evidence, long offsetUs) {
     entries = evidence.entries();
     updateListedSenders();
+    // An edge that has outlived a start watches that sender, and lists it unless it dismisses it.
+    sendersById
+        .values()
+        .forEach(sender -> sender.announced &= nowUs - sender.heardAtUs > SILENCE_US);
     for (ServiceEvidence.Entry entry : entries) {
       if (entry.servedAtUs() > 0) {
         Sender sender = openSender(entry.phoneId());
@@ -92,6 +103,13 @@ final class RosterView {
             Math.max(sender.confirmedAtUs, Math.min(nowUs, entry.servedAtUs() - offsetUs));
       }
     }
+  }
+
+  /** Watches only the heads from now on, until new evidence or announcements arrive. */
+  void forgetEvidence() {
+    entries = new ArrayList<>();
+    updateListedSenders();
+    sendersById.values().forEach(sender -> sender.announced = false);
   }
 
   private void updateListedSenders() {
@@ -116,6 +134,7 @@ final class RosterView {
   private Sender listSender(int phoneId, int position) {
     Sender sender = openSender(phoneId);
     sender.listed = position >= 0;
+    sender.announced = false;
     sender.position = position;
     return sender;
   }
@@ -128,7 +147,11 @@ final class RosterView {
   void removeStoppedSenders(long nowUs) {
     sendersById
         .values()
-        .removeIf(sender -> !sender.listed && nowUs - sender.getServedAtUs(false) > OVERDUE_US);
+        .removeIf(
+            sender ->
+                !sender.listed
+                    && nowUs - sender.getServedAtUs(false)
+                        > (sender.announced ? MAX_LOSS_AGE_US : OVERDUE_US));
   }
 
   /** Notes that this phone, or a peer that reports it, heard {@code phoneId} as a sender. */
@@ -162,6 +185,14 @@ final class RosterView {
     }
   }
 
+  /** Watches a standby that has started by itself, in case no edge learns of that. */
+  void onAnnouncement(int phoneId) {
+    Sender sender = sendersById.get(phoneId);
+    if (sender != null && !sender.listed) {
+      sender.announced = true;
+    }
+  }
+
   /** Returns when {@code phoneId} was last heard, or {@link Times#NEVER_US} if it is suspect. */
   long getUnsuspectedAtUs(int phoneId, boolean linked) {
     Sender sender = sendersById.get(phoneId);
@@ -185,7 +216,7 @@ final class RosterView {
     long nextUs = Times.FOREVER_US;
     for (Sender sender : sendersById.values()) {
       long overdueUs = sender.getServedAtUs(linked) + OVERDUE_US;
-      nextUs = sender.listed && overdueUs > nowUs ? Math.min(nextUs, overdueUs) : nextUs;
+      nextUs = sender.isWatched() && overdueUs > nowUs ? Math.min(nextUs, overdueUs) : nextUs;
     }
     return nextUs;
   }
@@ -217,7 +248,7 @@ final class RosterView {
     sendersById.forEach(
         (phoneId, sender) -> {
           long servedAtUs = sender.getServedAtUs(linked);
-          if (sender.listed
+          if (sender.isWatched()
               && nowUs - servedAtUs >= OVERDUE_US
               && nowUs - servedAtUs < MAX_LOSS_AGE_US) {
             losses.add(new Loss(phoneId, sender.position, servedAtUs, sender.isSuspect(linked)));

@@ -71,7 +71,7 @@ final class SenderMonitor {
   /** The index among the standbys; from their maximum count on, that of a recruited member. */
   private int rank;
 
-  private int standbyCount;
+  private List<Integer> standbyIds = new ArrayList<>();
   private int headCount;
 
   /** Until then standbys may listen. A new edge lists them later than the heads. */
@@ -110,9 +110,9 @@ final class SenderMonitor {
   void onAssignment(HeadAssignment assignment) {
     int index = assignment.standbyIds().indexOf(sender.getPhoneId());
     rank = index >= 0 ? index : MAX_STANDBY_COUNT + random.nextInt(MAX_STANDBY_COUNT);
-    standbyCount = assignment.standbyIds().size();
+    standbyIds = assignment.standbyIds();
     standbysUntilUs =
-        standbyCount > 0
+        !standbyIds.isEmpty()
             ? Times.FOREVER_US
             : Math.min(standbysUntilUs, timer.getNowUs() + 2 * LIMIT_US);
     headCount = assignment.headIds().size();
@@ -132,7 +132,7 @@ final class SenderMonitor {
   void setPosition(int nextPosition) {
     if (view != null && position < 0 && nextPosition >= 0) {
       // A sender gets no evidence, so the last one would be outdated at the end of its term.
-      view.onEvidence(timer.getNowUs(), new ServiceEvidence(new ArrayList<>()), 0);
+      view.forgetEvidence();
     }
     termStartUs = position < 0 && nextPosition >= 0 ? timer.getNowUs() : termStartUs;
     termEndUs = position >= 0 ? timer.getNowUs() : termEndUs;
@@ -153,7 +153,7 @@ final class SenderMonitor {
 
   /** Returns whether each loss can get a standby. Otherwise a start is for no particular one. */
   boolean hasEnoughStandbys() {
-    return view == null || view.countDoubtfulSenders(timer.getNowUs()) <= standbyCount;
+    return view == null || view.countDoubtfulSenders(timer.getNowUs()) <= standbyIds.size();
   }
 
   /** Returns for how long the radio has received nothing. */
@@ -203,6 +203,9 @@ final class SenderMonitor {
         boolean impaired = ageUs >= IMPAIRED_US;
         roster.onOwnReport(
             reporterId, report.position(), frameAtUs - ageUs, impaired, report.answerRequested());
+        if (position < 0 && report.position() >= 0 && standbyIds.contains(reporterId)) {
+          roster.onAnnouncement(reporterId);
+        }
         queriedAtUs = impaired ? frameAtUs : queriedAtUs;
         standInHeardAtUs =
             position >= 0 && report.position() == position ? frameAtUs : standInHeardAtUs;
