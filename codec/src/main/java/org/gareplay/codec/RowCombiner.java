@@ -27,6 +27,7 @@ final class RowCombiner {
     }
   }
 
+  /** A row that is shorter than the combination is padded with zeros. */
   void addRow(long[] row, int coefficient) {
     addToBoth(row, lowBuckets[coefficient & 15], highBuckets[(coefficient >> 4) & 15]);
   }
@@ -50,7 +51,8 @@ final class RowCombiner {
   }
 
   private void addToBoth(long[] row, long[] first, long[] second) {
-    for (int index = 0; index < wordCount; index++) {
+    int end = Math.min(wordCount, row.length);
+    for (int index = 0; index < end; index++) {
       long word = row[index];
       first[index] ^= word;
       second[index] ^= word;

@@ -136,7 +136,7 @@ final class SupplyVerifier {
       buffer.addSymbol(symbol.array(), 0, symbol.capacity(), GenerationBuffer.TRUSTED_SENDER);
       byte[] content = buffer.tryDecode();
       if (content != null) {
-        encoders.put(generation, engine.createEncoder(generation, content));
+        encoders.put(generation, engine.createBulkEncoder(generation, content));
         if (encoders.size() > MAX_ENCODER_COUNT) {
           encoders.remove(encoders.keySet().iterator().next());
         }

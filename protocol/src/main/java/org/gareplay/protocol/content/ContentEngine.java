@@ -41,6 +41,11 @@ public interface ContentEngine extends KeyChain.SignatureVerifier {
   /** Creates an encoder for a complete, verified generation. */
   SymbolEncoder createEncoder(GenerationInfo generation, byte[] content);
 
+  /** Creates an encoder that may use more memory to make many {@link WindowSymbol}s cheaper. */
+  default SymbolEncoder createBulkEncoder(GenerationInfo generation, byte[] content) {
+    return createEncoder(generation, content);
+  }
+
   /**
    * Decrypts the source's segment with {@code key}. Returns null if it does not hash to {@code
    * manifest.sha256()}.

@@ -101,6 +101,11 @@ public final class RlncContentEngine implements ContentEngine {
   }
 
   @Override
+  public SymbolEncoder createBulkEncoder(GenerationInfo generation, byte[] content) {
+    return new BulkEncoder(new Encoder(createFormat(generation), content));
+  }
+
+  @Override
   public byte @Nullable [] assembleSegment(
       Manifest manifest, ContentKey key, List<byte[]> contents) {
     byte[] segment;

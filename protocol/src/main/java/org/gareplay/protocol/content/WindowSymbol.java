@@ -1,7 +1,10 @@
 package org.gareplay.protocol.content;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.gareplay.codec.PackedEncoder;
 import org.gareplay.codec.SymbolFormat;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.jspecify.annotations.Nullable;
@@ -59,22 +62,41 @@ public record WindowSymbol(
    */
   public static byte[] encodeSymbol(
       List<GenerationInfo> window, List<? extends SymbolEncoder> encoders, int seed) {
-    if (window.size() == 1) {
+    if (window.size() == 1 && !(encoders.get(0) instanceof BulkEncoder)) {
       return encoders.get(0).encodeSymbol(deriveSymbolId(seed, window.get(0)));
     }
-    int payloadBytes = computePayloadBytes(window);
-    byte[] sum = new byte[SymbolFormat.ID_BYTES + payloadBytes];
-    for (int index = 0; index < window.size(); index++) {
-      byte[] term = encoders.get(index).encodeSymbol(deriveSymbolId(seed, window.get(index)));
+    byte[] symbol = new byte[computeLength(window)];
+    int[] symbolIds = new int[window.size()];
+    Arrays.setAll(symbolIds, index -> deriveSymbolId(seed, window.get(index)));
+    ByteBuffer header = ByteBuffer.wrap(symbol);
+    if (window.size() == 1) {
+      header.putInt(symbolIds[0]);
+    } else {
+      header.putInt(SYMBOL_ID).put((byte) window.size());
+      header.putShort(computeChecksum(window)).putInt(seed);
+    }
+    writeSum(encoders, symbolIds, symbol, header.position());
+    return symbol;
+  }
+
+  private static void writeSum(
+      List<? extends SymbolEncoder> encoders, int[] symbolIds, byte[] symbol, int offset) {
+    List<PackedEncoder> packed = new ArrayList<>(encoders.size());
+    for (SymbolEncoder encoder : encoders) {
+      if (encoder instanceof BulkEncoder bulk) {
+        packed.add(bulk.getPackedEncoder());
+      }
+    }
+    if (packed.size() == symbolIds.length) {
+      PackedEncoder.writeSum(packed, symbolIds, symbol, offset);
+      return;
+    }
+    byte[] sum = new byte[SymbolFormat.ID_BYTES + symbol.length - offset];
+    for (int index = 0; index < symbolIds.length; index++) {
+      byte[] term = encoders.get(index).encodeSymbol(symbolIds[index]);
       addPayload(term, sum, term.length);
     }
-    return ByteBuffer.allocate(HEADER_BYTES + payloadBytes)
-        .putInt(SYMBOL_ID)
-        .put((byte) window.size())
-        .putShort(computeChecksum(window))
-        .putInt(seed)
-        .put(sum, SymbolFormat.ID_BYTES, payloadBytes)
-        .array();
+    System.arraycopy(sum, SymbolFormat.ID_BYTES, symbol, offset, symbol.length - offset);
   }
 
   /** Returns the length of each result of {@link #encodeSymbol} over {@code window}. */

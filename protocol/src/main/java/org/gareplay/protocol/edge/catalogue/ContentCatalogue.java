@@ -105,7 +105,7 @@ public final class ContentCatalogue {
     /** Returns an encoder that any thread may use, unlike this entry. */
     public SymbolEncoder getEncoder() {
       if (encoder == null) {
-        encoder = engine.createEncoder(info, content);
+        encoder = engine.createBulkEncoder(info, content);
       }
       return encoder;
     }
