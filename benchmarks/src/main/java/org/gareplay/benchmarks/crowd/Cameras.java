@@ -20,13 +20,14 @@ import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.publisher.PublisherClient;
 
 /** Publishes random bytes in real time, in the default format. No two segments are equal. */
 final class Cameras implements AutoCloseable {
   private static final int SEGMENT_MS = 200;
   private static final StreamFormat FORMAT =
-      new StreamFormat(SEGMENT_MS, 2000, List.of(4000, 3200, 2400, 1600, 800, 400));
+      new StreamFormat(SEGMENT_MS, 2000, VideoFormat.createLadder(4000));
 
   private final Consumer<Event> history;
   private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
