@@ -20,8 +20,8 @@ import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.gareplay.client.runtime.ResponseTimer;
 import org.gareplay.protocol.phone.ConnectionState;
-import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,6 @@ final class EdgeLink {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 256;
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final long HANDSHAKE_TIMEOUT_MS = 60_000;
-  private static final long RESPONSE_TIMEOUT_US = 15_000_000;
   private static final long MIN_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2000;
 
@@ -45,9 +44,9 @@ final class EdgeLink {
   private @Nullable Channel securedChannel;
   private @Nullable Channel channel;
   private boolean attempting;
-  private boolean messageReceived;
+  private boolean cancelled;
   private int failureCount;
-  private long unansweredSinceUs = Times.FOREVER_US;
+  private ResponseTimer responseTimer = new ResponseTimer(0);
 
   EdgeLink(
       EventLoop loop, SslContext tlsContext, InetSocketAddress address, Consumer<byte[]> receiver) {
@@ -58,23 +57,35 @@ final class EdgeLink {
   }
 
   void sendMessage(long nowUs, byte[] message) {
-    long timeoutUs = RESPONSE_TIMEOUT_US << Math.min(2, Math.max(0, failureCount - 1));
-    if (channel != null && nowUs - unansweredSinceUs > timeoutUs) {
-      // Closing the TLS layer would wait for its last write.
-      channel.pipeline().firstContext().close();
+    if (responseTimer.isExpired(nowUs)) {
+      closeChannel();
     }
     if (!attempting) {
       attempting = true;
+      responseTimer = new ResponseTimer(failureCount);
       long backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << failureCount);
       loop.schedule(
           this::connectChannel,
           failureCount == 0 ? 0 : ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs),
           TimeUnit.MILLISECONDS);
     }
-    unansweredSinceUs = Math.min(unansweredSinceUs, nowUs);
+    responseTimer.onMessageSent(nowUs);
     outbox.add(message);
     if (outbox.size() > MAX_QUEUED_MESSAGE_COUNT) {
       outbox.remove();
+    }
+  }
+
+  /** Ends the link for good. */
+  void cancelConnection() {
+    cancelled = true;
+    closeChannel();
+  }
+
+  private void closeChannel() {
+    if (channel != null) {
+      // Closing the TLS layer would wait for its last write.
+      channel.pipeline().firstContext().close();
     }
   }
 
@@ -82,7 +93,9 @@ final class EdgeLink {
     if (channel == null || !channel.isActive()) {
       return ConnectionState.CLOSED;
     }
-    return messageReceived ? ConnectionState.ESTABLISHED : ConnectionState.ACCEPTED;
+    return responseTimer.hasReceivedMessage()
+        ? ConnectionState.ESTABLISHED
+        : ConnectionState.ACCEPTED;
   }
 
   /** Like the client's writer thread, it sends the messages of one event in one TLS record. */
@@ -98,8 +111,10 @@ final class EdgeLink {
   }
 
   private void connectChannel() {
+    if (cancelled) {
+      return;
+    }
     failureCount++;
-    messageReceived = false;
     ChannelFuture connection =
         new Bootstrap()
             .group(loop)
@@ -116,7 +131,6 @@ final class EdgeLink {
               attempting = false;
               channel = null;
               securedChannel = null;
-              unansweredSinceUs = Times.FOREVER_US;
               outbox.clear();
             });
   }
@@ -142,8 +156,7 @@ final class EdgeLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
       failureCount = 0;
-      messageReceived = true;
-      unansweredSinceUs = Times.FOREVER_US;
+      responseTimer.onMessageReceived();
       receiver.accept(ByteBufUtil.getBytes(message));
     }
 

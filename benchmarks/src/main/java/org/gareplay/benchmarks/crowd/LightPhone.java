@@ -250,6 +250,14 @@ final class LightPhone implements PhoneHost {
   }
 
   @Override
+  public void cancelConnection(int edgeId) {
+    EdgeLink link = linksByEdgeId.remove(edgeId);
+    if (link != null) {
+      link.cancelConnection();
+    }
+  }
+
+  @Override
   public RadioProfile getRadioProfile() {
     throw new UnsupportedOperationException("a light phone has no radio");
   }

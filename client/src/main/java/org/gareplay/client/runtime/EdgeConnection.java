@@ -28,7 +28,6 @@ final class EdgeConnection implements AutoCloseable {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 256;
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final int IDLE_TIMEOUT_MS = 60_000;
-  private static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
   private static final long MIN_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2000;
 
@@ -46,10 +45,8 @@ final class EdgeConnection implements AutoCloseable {
   private final Socket tcpSocket = new Socket();
   private final BlockingQueue<byte[]> outbox = new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGE_COUNT);
   private final Thread writerThread;
+  private final ResponseTimer responseTimer;
   private volatile boolean closed;
-  private volatile boolean messageReceived;
-  private volatile boolean responsePending;
-  private long responsePendingSinceNs;
 
   /** Connects in the background, after a jittered backoff if earlier attempts failed. */
   EdgeConnection(
@@ -63,36 +60,33 @@ final class EdgeConnection implements AutoCloseable {
     this.tlsFactory = tlsFactory;
     this.previousFailureCount = previousFailureCount;
     this.receiver = receiver;
+    responseTimer = new ResponseTimer(previousFailureCount);
     writerThread = Threads.startDaemon("tower-writer", this::runWriter);
   }
 
   /** Queues {@code message}. A full queue loses its oldest message. */
   void sendMessage(byte[] message) {
-    if (!responsePending) {
-      responsePendingSinceNs = System.nanoTime();
-      responsePending = true;
-    }
+    responseTimer.onMessageSent(getNowUs());
     while (!outbox.offer(message)) {
       outbox.poll();
     }
   }
 
-  /**
-   * Detects a silently broken path, which TCP would keep retrying for many minutes. The timeout of
-   * a first answer doubles with each failure, up to the idle timeout: an overloaded edge would
-   * otherwise finish only handshakes that their phones have given up.
-   */
   boolean isUnresponsive() {
-    long timeoutNs =
-        RESPONSE_TIMEOUT_NS << (messageReceived ? 0 : Math.min(2, previousFailureCount));
-    return responsePending && System.nanoTime() - responsePendingSinceNs > timeoutNs;
+    return responseTimer.isExpired(getNowUs());
+  }
+
+  private static long getNowUs() {
+    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
   }
 
   ConnectionState getState() {
     if (closed || !tcpSocket.isConnected()) {
       return ConnectionState.CLOSED;
     }
-    return messageReceived ? ConnectionState.ESTABLISHED : ConnectionState.ACCEPTED;
+    return responseTimer.hasReceivedMessage()
+        ? ConnectionState.ESTABLISHED
+        : ConnectionState.ACCEPTED;
   }
 
   boolean isClosed() {
@@ -102,7 +96,7 @@ final class EdgeConnection implements AutoCloseable {
   /** Returns the number of consecutive failures, up to this one, that lengthen the backoff. */
   int getFailureCount() {
     int maxCount = tcpSocket.isConnected() ? Integer.MAX_VALUE : MAX_UNCONNECTED_FAILURE_COUNT;
-    return messageReceived ? 0 : Math.min(maxCount, previousFailureCount + 1);
+    return responseTimer.hasReceivedMessage() ? 0 : Math.min(maxCount, previousFailureCount + 1);
   }
 
   /** Closes the TCP socket, because closing the TLS layer can block on a write. */
@@ -174,8 +168,7 @@ final class EdgeConnection implements AutoCloseable {
         }
         byte[] message = new byte[length];
         input.readFully(message);
-        messageReceived = true;
-        responsePending = false;
+        responseTimer.onMessageReceived();
         receiver.accept(message);
       }
     } catch (IOException e) {

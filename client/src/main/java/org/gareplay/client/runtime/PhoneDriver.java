@@ -374,6 +374,11 @@ public final class PhoneDriver implements AutoCloseable {
     }
 
     @Override
+    public void cancelConnection(int edgeId) {
+      device.tower().cancelConnection(edgeId);
+    }
+
+    @Override
     public long getWallClockMs() {
       return System.currentTimeMillis();
     }

@@ -64,6 +64,15 @@ public final class TcpTowerLink implements TowerLink {
     return connection == null ? ConnectionState.CLOSED : connection.getState();
   }
 
+  /** The next connection starts without a backoff, because this one has not failed. */
+  @Override
+  public synchronized void cancelConnection(int edgeId) {
+    EdgeConnection connection = connections.remove(edgeId);
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
   @Override
   public synchronized void close() {
     closed = true;

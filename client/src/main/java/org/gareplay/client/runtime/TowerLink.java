@@ -20,6 +20,9 @@ public interface TowerLink extends AutoCloseable {
     return ConnectionState.ESTABLISHED;
   }
 
+  /** Abandons a connection that is not established, with its queued messages. */
+  default void cancelConnection(int edgeId) {}
+
   @Override
   void close();
 }

@@ -66,6 +66,20 @@ class TcpTowerLinkTest {
   }
 
   @Test
+  void cancelledConnectionIsClosedAndReplacedOnDemand() throws Exception {
+    try (Socket socket = sendUntilConnected()) {
+      assertThat(new DataInputStream(socket.getInputStream()).readInt()).isEqualTo(2);
+      link.cancelConnection(0);
+
+      assertThat(link.getConnectionState(0)).isEqualTo(ConnectionState.CLOSED);
+      socket.getInputStream().readAllBytes();
+    }
+    try (Socket socket = sendUntilConnected()) {
+      assertThat(new DataInputStream(socket.getInputStream()).readInt()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void oversizedLengthClosesTheConnection() throws Exception {
     try (Socket socket = sendUntilConnected()) {
       new DataOutputStream(socket.getOutputStream()).writeInt(EdgeConnection.MAX_MESSAGE_BYTES + 1);

@@ -337,6 +337,12 @@ public final class EdgeServer implements AutoCloseable {
     }
 
     @Override
+    public boolean hasHandshakeBacklog() {
+      PhoneServer server = phones;
+      return server != null && server.hasHandshakeBacklog();
+    }
+
+    @Override
     public void requestCuts(long batchId, List<FanCut> cuts) {
       feed.requestCuts(batchId, cuts);
     }

@@ -35,6 +35,11 @@ public interface EdgeHost {
     return 0;
   }
 
+  /** Returns whether new connections wait so long for their handshakes that none should follow. */
+  default boolean hasHandshakeBacklog() {
+    return false;
+  }
+
   /**
    * Runs a long computation. It is the one call that may leave the edge's thread, or run at once.
    */

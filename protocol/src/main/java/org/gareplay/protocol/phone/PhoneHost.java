@@ -27,6 +27,9 @@ public interface PhoneHost {
     return ConnectionState.ESTABLISHED;
   }
 
+  /** Abandons a connection that is not established, with its queued messages. */
+  default void cancelConnection(int edgeId) {}
+
   /** Returns the remaining charge, from 0 to 1. */
   double getBatteryLevel();
 

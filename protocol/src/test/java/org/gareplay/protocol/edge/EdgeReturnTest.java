@@ -121,6 +121,68 @@ class EdgeReturnTest {
   }
 
   @Test
+  void shouldCancelSecondHandshakeOnceThePreferredEdgeAnswers() {
+    network.edges.forEach(edge -> edge.connectDelayUs = 8 * SECOND_US);
+    TestPhone member = network.addMember();
+    runSeconds(9);
+
+    assertThat(member.getStatus().enrolled()).isTrue();
+    assertThat(backup.cancelledConnectionIds).containsExactly(member.id);
+    assertThat(preferred.cancelledConnectionIds).isEmpty();
+  }
+
+  @Test
+  void shouldKeepPendingHandshakeWithThePreferredEdgeAtTheBackup() {
+    preferred.connectDelayUs = 20 * SECOND_US;
+    TestPhone member = network.addMember();
+    runSeconds(9);
+
+    assertThat(member.listUplink(UplinkMessage.Leave.class)).hasSize(1);
+    assertThat(preferred.cancelledConnectionIds).isEmpty();
+  }
+
+  @Test
+  void shouldKeepStandbyAtBackupThatIsBrieflySlowerThanTheBusyPreferredEdge() {
+    restartPreferredEdge();
+    preferred.inputLagUs = 150_000;
+    runSeconds(1);
+    backup.inputDelayUs = 100_000;
+    runSeconds(1);
+
+    assertThat(network.phones).anyMatch(TestPhone::isStandby);
+    assertThat(network.phones)
+        .flatMap(phone -> phone.listUplink(UplinkMessage.Leave.class))
+        .isEmpty();
+  }
+
+  @Test
+  void shouldSlowDownOnlyMembersProbesWhileBothEdgesAreStale() {
+    TestPhone head = network.listHeads().get(0);
+    TestPhone member = network.addMember();
+    network.edges.forEach(edge -> edge.originConnected = false);
+    runSeconds(8);
+    network.phones.forEach(TestPhone::clearTraffic);
+    runSeconds(6);
+
+    assertThat(member.listUplink(UplinkMessage.Ping.class))
+        .filteredOn(UplinkMessage.Ping::selected)
+        .hasSizeBetween(1, 3);
+    assertThat(head.listUplink(UplinkMessage.Ping.class)).hasSizeGreaterThanOrEqualTo(25);
+  }
+
+  @Test
+  void shouldNotReturnToEdgeWithBacklogOfHandshakes() {
+    restartPreferredEdge();
+    preferred.handshakeBacklog = true;
+    runSeconds(4);
+    assertThat(countPhones(preferred)).isZero();
+
+    preferred.handshakeBacklog = false;
+    runSeconds(3);
+    assertThat(countPhones(preferred)).isEqualTo(network.phones.size());
+  }
+
+  @Test
   void shouldNotCountASlowHandshakeAsTheLinksRoundTrip() {
     preferred.connectDelayUs = 3 * SECOND_US;
     TestPhone member = network.addMember();

@@ -2,9 +2,11 @@ package org.gareplay.protocol.testing;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
@@ -41,6 +43,14 @@ public final class TestEdge implements EdgeHost {
 
   /** The input lag that the host reports; it does not delay any message. */
   public long inputLagUs;
+
+  /** For how long each message of a phone waits. */
+  public long inputDelayUs;
+
+  public boolean handshakeBacklog;
+
+  /** The phones that have abandoned a connection that waited for its handshake. */
+  public final Set<Integer> cancelledConnectionIds = new HashSet<>();
 
   /** For how long a phone's first message since the edge's start delays those of all phones. */
   public long handshakeUs;
@@ -110,7 +120,8 @@ public final class TestEdge implements EdgeHost {
       busyUntilUs = Math.max(nowUs, busyUntilUs) + handshakeUs;
       connectedTimesUs.put(connectionId, busyUntilUs + connectDelayUs);
     }
-    long delayUs = Math.max(busyUntilUs, connectedTimesUs.getOrDefault(connectionId, 0L)) - nowUs;
+    long connectedAtUs = connectedTimesUs.getOrDefault(connectionId, 0L);
+    long delayUs = Math.max(inputDelayUs, Math.max(busyUntilUs, connectedAtUs) - nowUs);
     if (delayUs > 0) {
       network.scheduleTask(delayUs, () -> deliverMessage(connectionId, message));
     } else {
@@ -181,6 +192,11 @@ public final class TestEdge implements EdgeHost {
   @Override
   public long getInputLagUs() {
     return inputLagUs;
+  }
+
+  @Override
+  public boolean hasHandshakeBacklog() {
+    return handshakeBacklog;
   }
 
   @Override

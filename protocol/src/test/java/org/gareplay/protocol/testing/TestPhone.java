@@ -347,6 +347,13 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   }
 
   @Override
+  public void cancelConnection(int edgeId) {
+    if (getConnectionState(edgeId) == ConnectionState.ACCEPTED) {
+      network.edges.get(edgeId).cancelledConnectionIds.add(id);
+    }
+  }
+
+  @Override
   public long getWallClockMs() {
     return network.getNowUs() / 1000 + wallClockErrorMs;
   }

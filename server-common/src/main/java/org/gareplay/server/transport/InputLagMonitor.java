@@ -28,7 +28,7 @@ final class InputLagMonitor {
     }
   }
 
-  /** Returns the slowest thread's lag beyond the probes' own delay. Call it on the consumer. */
+  /** Returns the slowest thread's lag beyond the probes' own delay. Thread-safe. */
   long getLagUs() {
     long nowNs = System.nanoTime();
     long maxAgeNs = 0;
@@ -42,8 +42,8 @@ final class InputLagMonitor {
     /** Confined to the I/O thread. */
     private long previousRunNs = System.nanoTime();
 
-    /** Confined to the consumer. */
-    private long consumedUpToNs = previousRunNs;
+    /** Only the consumer writes this. */
+    private volatile long consumedUpToNs = previousRunNs;
 
     /** Sends the time of the previous run, because the sockets were read between the two runs. */
     void sendTimestamp() {

@@ -78,7 +78,7 @@ public final class MessageServer implements AutoCloseable {
                 });
     listener =
         Listeners.bindListener(
-            loop, loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
+            loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
   }
 
   /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */

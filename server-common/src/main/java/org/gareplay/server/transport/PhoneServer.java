@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.collection.IntObjectHashMap;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads;
@@ -67,7 +69,9 @@ public final class PhoneServer implements AutoCloseable {
   private final MessageHandler handler;
   private final MeterRegistry registry;
   private final EventLoopGroup workers;
-  private final EventLoopGroup handshakeWorkers;
+  private final EventLoop handshakeLoop;
+  private final HandshakeQueue handshakes;
+  private final @Nullable SslContext tlsContext;
   private final InputLagMonitor lagMonitor;
   private final MessageBatcher batcher;
   private final Channel listener;
@@ -83,23 +87,23 @@ public final class PhoneServer implements AutoCloseable {
   public PhoneServer(
       EventLoop loop, Options options, MeterRegistry registry, MessageHandler handler)
       throws IOException {
+    tlsContext = Listeners.createTlsContext(options.address(), options.keys());
     inputs = new InputQueue(loop);
     this.options = options;
     this.registry = registry;
     this.handler = handler;
     int threadCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1));
     workers = EventLoops.createPacedGroup("phone-io", threadCount);
-    handshakeWorkers = EventLoops.createGroup("phone-tls", (threadCount + 1) / 2);
+    handshakeLoop = EventLoops.createEventLoop("phone-tls");
     lagMonitor = new InputLagMonitor(inputs, workers);
+    handshakes = new HandshakeQueue(handshakeLoop, lagMonitor::getLagUs);
     batcher = new MessageBatcher(loop);
     try {
       listener =
           Listeners.bindListener(
-              handshakeWorkers.next(),
-              handshakeWorkers,
-              workers,
+              handshakeLoop,
+              tlsContext == null ? workers : handshakeLoop,
               options.address(),
-              options.keys(),
               this::acceptChannel);
     } catch (IOException e) {
       close();
@@ -128,6 +132,11 @@ public final class PhoneServer implements AutoCloseable {
     return lagMonitor.getLagUs();
   }
 
+  /** Returns whether the connections of several blocks wait for their TLS handshakes. */
+  public boolean hasHandshakeBacklog() {
+    return handshakes.hasBacklog();
+  }
+
   /** Sends a message from the event loop; it is lost silently if the connection is closed. */
   public void sendMessage(int connectionId, byte[] message) {
     sendMessage(connectionId, new OutboundMessage(message));
@@ -145,7 +154,7 @@ public final class PhoneServer implements AutoCloseable {
 
   @Override
   public void close() {
-    EventLoops.stopEventLoop(handshakeWorkers);
+    EventLoops.stopEventLoop(handshakeLoop);
     EventLoops.stopEventLoop(workers);
   }
 
@@ -157,6 +166,14 @@ public final class PhoneServer implements AutoCloseable {
         .config()
         .setWriteBufferWaterMark(
             new WriteBufferWaterMark(limits.queuedBytes(), limits.queuedBytes()));
+    SslContext tls = tlsContext;
+    if (tls != null) {
+      channel
+          .pipeline()
+          .addLast(
+              handshakes.createHandler(() -> Listeners.createTlsHandler(tls, channel)),
+              new HandshakeGate(workers));
+    }
     channel
         .pipeline()
         .addLast(

@@ -58,8 +58,6 @@ class MessageTransportTest {
     Channel listener =
         Listeners.bindListener(
             loop,
-            loop,
-            loop,
             new Address("localhost", 0),
             keys,
             channel ->

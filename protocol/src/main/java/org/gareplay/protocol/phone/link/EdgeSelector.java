@@ -33,6 +33,9 @@ public final class EdgeSelector {
   /** A member that needs video from its edge pings it at most once in this time. */
   private static final long MAX_SILENCE_US = FailoverBudget.LIMIT_US;
 
+  /** A member's probes slow down to this at a stale edge, which its heads leave for it. */
+  private static final long MAX_STALE_PROBE_INTERVAL_US = 2_000_000;
+
   private static final int NONE = Integer.MAX_VALUE;
 
   private final PhoneHost host;
@@ -48,7 +51,7 @@ public final class EdgeSelector {
   private final Map<Integer, Long> queuedAtUsByEdgeId = new HashMap<>(2);
 
   private int edgeId;
-  private boolean stale;
+  private long staleSinceUs = Times.FOREVER_US;
   private boolean searching;
   private long heardAtUs = Times.NEVER_US;
   private long anyHeardAtUs = Times.NEVER_US;
@@ -182,8 +185,16 @@ public final class EdgeSelector {
   private boolean hasQueuedMessage(int targetId) {
     long nowUs = timer.getNowUs();
     return host.getConnectionState(targetId) == ConnectionState.ACCEPTED
-        && nowUs - heartbeatAtUs > FailoverBudget.LIMIT_US
+        && !isOnDuty()
         && nowUs - queuedAtUsByEdgeId.getOrDefault(targetId, Times.NEVER_US) < CONNECT_TIMEOUT_US;
+  }
+
+  private boolean isOnDuty() {
+    return timer.getNowUs() - heartbeatAtUs <= FailoverBudget.LIMIT_US;
+  }
+
+  private boolean isStale() {
+    return staleSinceUs != Times.FOREVER_US;
   }
 
   private void sendTo(int targetId, UplinkMessage message) {
@@ -204,9 +215,7 @@ public final class EdgeSelector {
     if (message instanceof DownlinkMessage.TimeReply reply) {
       addRoundTrip(senderId, reply.requestSentAtUs());
       if (selected) {
-        answeredUpToUs = Math.max(answeredUpToUs, reply.requestSentAtUs());
-        stale = reply.feed() == FeedState.STALE;
-        searchIntervalUs = stale ? searchIntervalUs : PROBE_INTERVAL_US;
+        onSelectedReply(reply);
       } else {
         onOtherReply(senderId, reply);
       }
@@ -232,6 +241,24 @@ public final class EdgeSelector {
     }
   }
 
+  private void onSelectedReply(DownlinkMessage.TimeReply reply) {
+    answeredUpToUs = Math.max(answeredUpToUs, reply.requestSentAtUs());
+    if (reply.feed() == FeedState.STALE) {
+      staleSinceUs = Math.min(staleSinceUs, timer.getNowUs());
+      return;
+    }
+    staleSinceUs = Times.FOREVER_US;
+    searchIntervalUs = PROBE_INTERVAL_US;
+    if (edgeId == getEdgeId(0) && !isOnDuty()) {
+      // The handshakes that a search has begun would double the work of an enrolment.
+      for (int choice = 1; choice < getEdgeCount(); choice++) {
+        if (host.getConnectionState(getEdgeId(choice)) != ConnectionState.ESTABLISHED) {
+          host.cancelConnection(getEdgeId(choice));
+        }
+      }
+    }
+  }
+
   private void onOtherReply(int senderId, DownlinkMessage.TimeReply reply) {
     boolean fresh = reply.feed() == FeedState.FRESH;
     for (int choice = 0; choice < getEdgeCount(); choice++) {
@@ -239,7 +266,7 @@ public final class EdgeSelector {
         continue;
       }
       if ((choice == 0 && pollReturn(reply.feed()))
-          || (stale && (fresh || reply.feed() == FeedState.BUSY))) {
+          || (isStale() && (fresh || reply.feed() == FeedState.BUSY))) {
         moveToEdge(senderId);
       } else if (reply.requestSentAtUs() > answeredUpToUs) {
         alternativeRank = Math.min(alternativeRank, choice + (fresh ? 0 : getEdgeCount()));
@@ -248,10 +275,18 @@ public final class EdgeSelector {
         moveDueUs =
             Math.min(
                 moveDueUs,
-                Math.max(timer.getNowUs(), Math.max(heardAtUs, resumedAtUs) + PROBE_INTERVAL_US)
-                    + graceUs);
+                Math.max(timer.getNowUs(), getSilentSinceUs() + PROBE_INTERVAL_US) + graceUs);
       }
     }
+  }
+
+  /**
+   * Returns the start of the selected edge's silence, without a standby's pause between requests.
+   */
+  private long getSilentSinceUs() {
+    long requestedAtUs = unansweredSinceUs == Times.FOREVER_US ? heardAtUs : unansweredSinceUs;
+    return Math.max(
+        Math.max(heardAtUs, resumedAtUs), requestedAtUs - UplinkMessage.Heartbeat.INTERVAL_US);
   }
 
   /** Notes an answer of the preferred edge, and returns whether the phone returns there now. */
@@ -306,7 +341,7 @@ public final class EdgeSelector {
 
   private void selectEdge(int selectedId) {
     if (selectedId != edgeId) {
-      stale = false;
+      staleSinceUs = Times.FOREVER_US;
       movedAtUs = timer.getNowUs();
       returnDueUs = Times.FOREVER_US;
     }
@@ -332,8 +367,7 @@ public final class EdgeSelector {
     return returnedUs < FailoverBudget.LIMIT_US / 2
         || (host.getConnectionState(edgeId) == ConnectionState.ACCEPTED
             && nowUs - unansweredSinceUs < CONNECT_TIMEOUT_US
-            && (nowUs - heartbeatAtUs > FailoverBudget.LIMIT_US
-                || returnedUs < FailoverBudget.LIMIT_US));
+            && (!isOnDuty() || returnedUs < FailoverBudget.LIMIT_US));
   }
 
   public void onTimer() {
@@ -348,11 +382,20 @@ public final class EdgeSelector {
       counters.increment("edge_timeouts");
       searching = true;
     }
-    if ((searching || stale) && timer.pollDeadline(probedAtUs + searchIntervalUs)) {
+    if ((searching || isStale()) && timer.pollDeadline(probedAtUs + getProbeIntervalUs())) {
       sendPings(true);
       // A phone whose link returns must be able to replace a head within the failover limit.
       searchIntervalUs = PROBE_INTERVAL_US + Times.drawDelayUs(random, PROBE_INTERVAL_US);
-      timer.scheduleTimer(probedAtUs + searchIntervalUs);
+      timer.scheduleTimer(probedAtUs + getProbeIntervalUs());
     }
+  }
+
+  /** Backs off at a stale edge, because an outage of the origin makes every phone probe. */
+  private long getProbeIntervalUs() {
+    if (searching || isOnDuty()) {
+      return searchIntervalUs;
+    }
+    long staleUs = Math.min(MAX_STALE_PROBE_INTERVAL_US, probedAtUs - staleSinceUs);
+    return searchIntervalUs * Math.max(1, staleUs / PROBE_INTERVAL_US);
   }
 }
