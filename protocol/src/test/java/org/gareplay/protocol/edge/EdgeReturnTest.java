@@ -9,6 +9,7 @@ import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,6 +169,51 @@ class EdgeReturnTest {
         .filteredOn(UplinkMessage.Ping::selected)
         .hasSizeBetween(1, 3);
     assertThat(head.listUplink(UplinkMessage.Ping.class)).hasSizeGreaterThanOrEqualTo(25);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 150000", "6, 0"})
+  void shouldStayThroughOutageOfTheOrigin(int outageS, long backupLagUs) {
+    network.phones.forEach(TestPhone::clearTraffic);
+    preferred.inputDelayUs = 5000;
+    backup.inputLagUs = backupLagUs;
+    network.edges.forEach(edge -> edge.originConnected = false);
+    runSeconds(outageS);
+    network.edges.forEach(edge -> edge.originConnected = true);
+    runSeconds(4);
+
+    assertThat(network.phones)
+        .flatMap(phone -> phone.listUplink(UplinkMessage.Leave.class))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "0, 1"})
+  void shouldLeaveStaleEdgeOnlyForOneThatWasFreshNoEarlier(long offsetUs, int expectedMoveCount) {
+    TestPhone head = network.listHeads().get(0);
+    head.clearTraffic();
+    long sentAtUs = head.getLocalUs();
+    long staleAtUs = network.getNowUs();
+    head.receiveTowerMessage(
+        0, new DownlinkMessage.TimeReply(sentAtUs, staleAtUs, FeedState.STALE, false).toBytes());
+    head.receiveTowerMessage(
+        1,
+        new DownlinkMessage.TimeReply(sentAtUs, staleAtUs + offsetUs, FeedState.FRESH, false)
+            .toBytes());
+
+    assertThat(head.listUplink(UplinkMessage.Leave.class)).hasSize(expectedMoveCount);
+  }
+
+  @Test
+  void shouldMoveMemberThatHasBackedOffOnceOnlyTheOtherEdgeIsFresh() {
+    network.phones.forEach(phone -> phone.running = false);
+    TestPhone member = network.addMember();
+    preferred.inputDelayUs = 5000;
+    network.edges.forEach(edge -> edge.originConnected = false);
+    runSeconds(8);
+    backup.originConnected = true;
+
+    network.runUntil(() -> !member.listUplink(UplinkMessage.Leave.class).isEmpty(), 5 * SECOND_US);
   }
 
   @Test

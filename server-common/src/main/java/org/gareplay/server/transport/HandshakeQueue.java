@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandshakeQueue {
   /** The pause after an admission is this fraction of the input lag. */
-  private static final int LAG_DIVISOR = 10;
+  private static final int LAG_DIVISOR = 20;
 
-  /** An edge that stays overloaded still admits 50 connections a second. */
-  private static final long MAX_PAUSE_US = 20_000;
+  /** An edge that stays overloaded still admits up to 200 connections a second. */
+  private static final long MAX_PAUSE_US = 5000;
 
   /** The handshakes of two blocks. */
   private static final int BACKLOG_COUNT = 200;

@@ -38,7 +38,7 @@ class HandshakeQueueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 300", "10000, 100", "100000, 10", "9000000, 5"})
+  @CsvSource({"0, 300", "20000, 100", "40000, 50", "9000000, 20"})
   void admitsMoreSlowlyTheLongerInputWaits(long lagUs, int expectedCount) {
     inputLagUs = lagUs;
     sendHellos(300);
@@ -53,7 +53,7 @@ class HandshakeQueueTest {
     sendHellos(3);
     channels.get(1).finishAndReleaseAll();
     channels.get(2).finishAndReleaseAll();
-    runMilliseconds(10);
+    runMilliseconds(5);
 
     assertThat(admittedIndexes).containsExactly(3);
   }

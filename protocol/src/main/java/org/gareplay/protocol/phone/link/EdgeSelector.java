@@ -52,6 +52,10 @@ public final class EdgeSelector {
 
   private int edgeId;
   private long staleSinceUs = Times.FOREVER_US;
+
+  /** The edge's time in its first stale answer. */
+  private long staleAtEdgeUs;
+
   private boolean searching;
   private long heardAtUs = Times.NEVER_US;
   private long anyHeardAtUs = Times.NEVER_US;
@@ -244,7 +248,10 @@ public final class EdgeSelector {
   private void onSelectedReply(DownlinkMessage.TimeReply reply) {
     answeredUpToUs = Math.max(answeredUpToUs, reply.requestSentAtUs());
     if (reply.feed() == FeedState.STALE) {
-      staleSinceUs = Math.min(staleSinceUs, timer.getNowUs());
+      if (!isStale()) {
+        staleSinceUs = timer.getNowUs();
+        staleAtEdgeUs = reply.edgeTimeUs();
+      }
       return;
     }
     staleSinceUs = Times.FOREVER_US;
@@ -265,8 +272,7 @@ public final class EdgeSelector {
       if (getEdgeId(choice) != senderId) {
         continue;
       }
-      if ((choice == 0 && pollReturn(reply.feed()))
-          || (isStale() && (fresh || reply.feed() == FeedState.BUSY))) {
+      if ((choice == 0 && pollReturn(reply.feed())) || pollFresherEdge(reply)) {
         moveToEdge(senderId);
       } else if (reply.requestSentAtUs() > answeredUpToUs) {
         alternativeRank = Math.min(alternativeRank, choice + (fresh ? 0 : getEdgeCount()));
@@ -287,6 +293,25 @@ public final class EdgeSelector {
     long requestedAtUs = unansweredSinceUs == Times.FOREVER_US ? heardAtUs : unansweredSinceUs;
     return Math.max(
         Math.max(heardAtUs, resumedAtUs), requestedAtUs - UplinkMessage.Heartbeat.INTERVAL_US);
+  }
+
+  /**
+   * Notes an answer of another edge, and returns whether it proves that one has timelines that the
+   * selected one lacks. When the origin fails or returns, the edges' answers pass each other.
+   */
+  private boolean pollFresherEdge(DownlinkMessage.TimeReply reply) {
+    boolean fresh = reply.feed() == FeedState.FRESH;
+    if (!isStale() || !(fresh || reply.feed() == FeedState.BUSY)) {
+      return false;
+    }
+    if (reply.requestSentAtUs() - answeredUpToUs > 2 * PROBE_INTERVAL_US) {
+      // The selected edge may have recovered too. The end of the backoff brings a second answer.
+      staleSinceUs = timer.getNowUs();
+      return false;
+    }
+    // A busy edge describes an earlier time, and a step of match time can reverse the order.
+    return (fresh && reply.edgeTimeUs() >= staleAtEdgeUs)
+        || timer.getNowUs() - staleSinceUs > FailoverBudget.SILENCE_US;
   }
 
   /** Notes an answer of the preferred edge, and returns whether the phone returns there now. */
