@@ -233,6 +233,26 @@ class EdgeReturnTest {
     preferred.connectDelayUs = 3 * SECOND_US;
     TestPhone member = network.addMember();
     runSeconds(8);
+
+    assertPromptMoveAfterCrash(member);
+  }
+
+  @Test
+  void shouldNotCountAnswersOfAResumedEdgeAsTheLinksRoundTrip() {
+    TestPhone member = network.addMember();
+    long sentAtUs = member.getLocalUs();
+    runSeconds(5);
+    for (int index = 0; index < 5; index++) {
+      member.receiveTowerMessage(
+          1,
+          new DownlinkMessage.TimeReply(sentAtUs, network.getNowUs(), FeedState.STALE, false)
+              .toBytes());
+    }
+
+    assertPromptMoveAfterCrash(member);
+  }
+
+  private void assertPromptMoveAfterCrash(TestPhone member) {
     preferred.running = false;
     member.clearTraffic();
     network.runUntil(

@@ -237,10 +237,12 @@ public final class EdgeSelector {
   }
 
   /**
-   * A wait for a handshake is no delay of the link, and would lengthen every timeout for minutes.
+   * A wait for a handshake, or for another edge that was paused, is no delay of the link, and would
+   * lengthen every timeout for minutes.
    */
   private void addRoundTrip(int senderId, long sentAtUs) {
-    if (sentAtUs > queuedAtUsByEdgeId.getOrDefault(senderId, Times.NEVER_US)) {
+    boolean overtaken = senderId != edgeId && answeredUpToUs - sentAtUs > FailoverBudget.LIMIT_US;
+    if (!overtaken && sentAtUs > queuedAtUsByEdgeId.getOrDefault(senderId, Times.NEVER_US)) {
       roundTrip.addSample(timer.getNowUs() - sentAtUs);
     }
   }
