@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six blocks, which are out of each other's radio range, prefer an edge that restarts. */
 class EdgeReturnTest {
@@ -142,12 +143,14 @@ class EdgeReturnTest {
     assertThat(preferred.cancelledConnectionIds).isEmpty();
   }
 
-  @Test
-  void shouldKeepStandbyAtBackupThatIsBrieflySlowerThanTheBusyPreferredEdge() {
+  /** Only every second heartbeat of a standby follows a silence of its edge. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, 1_250_000})
+  void shouldKeepStandbyAtBackupThatBecomesSlowerThanTheBusyPreferredEdge(long startUs) {
     restartPreferredEdge();
     preferred.inputLagUs = 150_000;
-    runSeconds(1);
-    backup.inputDelayUs = 100_000;
+    network.runFor(startUs);
+    backup.inputDelayUs = 130_000;
     runSeconds(1);
 
     assertThat(network.phones).anyMatch(TestPhone::isStandby);
