@@ -2,6 +2,7 @@ package org.gareplay.benchmarks.crowd;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -104,12 +105,13 @@ public final class FanOutBenchmark {
     }
   }
 
-  private Period measureSteadyState() throws InterruptedException {
+  private Period measureSteadyState() throws IOException, InterruptedException {
     long startUs = ServerClock.getNowUs();
     double originTimeS = deployment.getCpuTimeS("origin");
     double ownTimeS = getOwnCpuTimeS();
     shared.receivedBytes.reset();
-    Thread.sleep(1000L * MEASUREMENT_S);
+    StallProbe stalls =
+        StallProbe.measureStalls(deployment.venue.directory, startUs + 1_000_000L * MEASUREMENT_S);
     Period period = new Period("steady", startUs, ServerClock.getNowUs());
     double durationS = (period.endUs() - startUs) / 1e6;
     report.printFigure(
@@ -118,6 +120,8 @@ public final class FanOutBenchmark {
         "cores of the origin processes",
         (deployment.getCpuTimeS("origin") - originTimeS) / durationS);
     report.printFigure("cores of the cameras and edges", (getOwnCpuTimeS() - ownTimeS) / durationS);
+    report.printFigure("longest sync of the shared disk, ms", stalls.syncUs() / 1e3);
+    report.printFigure("longest stall of the generator, ms", stalls.processUs() / 1e3);
     return period;
   }
 
@@ -128,6 +132,11 @@ public final class FanOutBenchmark {
   private void printFigures(HistoryChecker checker, Period steady) {
     report.checkLimit(
         "publication lag p99, ms", checker.getPublicationLagMs(steady, 0.99), MAX_LAG_MS);
+    System.out.println(
+        "cameras with a late acknowledgement, by second since the edges started: "
+            + checker.countLateCameras(
+                new Period("run", steady.startUs() - 1_000_000L * WARM_UP_S, steady.endUs()),
+                (long) (1000 * MAX_LAG_MS)));
     report.printFigure("capture to edge p50, ms", checker.getEdgeLagMs(steady, 0.5));
     report.checkLimit("capture to edge p99, ms", checker.getEdgeLagMs(steady, 0.99), MAX_LAG_MS);
     long expectedCount =

@@ -224,6 +224,20 @@ final class HistoryChecker {
         quantile);
   }
 
+  /** Counts, for each second, the cameras with an acknowledgement later than {@code limitUs}. */
+  List<Long> countLateCameras(Period period, long limitUs) {
+    List<Long> counts = new ArrayList<>();
+    for (long startUs = period.startUs; startUs < period.endUs; startUs += 1_000_000) {
+      counts.add(
+          streamEvents(Kind.ACKNOWLEDGED, new Period("", startUs, startUs + 1_000_000))
+              .filter(event -> event.timeUs() - findCapture(event).timeUs() > limitUs)
+              .map(Event::subjectId)
+              .distinct()
+              .count());
+    }
+    return counts;
+  }
+
   /** Returns the chunk numbers that the first camera captured in {@code period}. */
   private Set<Integer> findChunkNumbers(Period period) {
     return streamEvents(Kind.CAPTURED, period)
