@@ -194,6 +194,25 @@ class DirectDownloadsTest {
     assertThat(getDownloadedBytes()).isGreaterThan(unconfirmedBytes);
   }
 
+  /** Forty phones each lack ten symbols, and none has confirmed its answer yet. */
+  @ParameterizedTest
+  @CsvSource({"false, 90000", "true, 30000"})
+  void shouldLetOnlyLateTopUpsExceedWindowOfStripes(boolean early, long expectedBytes) {
+    downloaders.setLimits(100, 100);
+    downloads.setMinWindowBytes(30_000);
+    UplinkMessage.SymbolRequest request = createRequest(live, 1, 10);
+    for (int count = 0; count < 40; count++) {
+      Session session = TestHeads.createSession(network.addMember().id);
+      downloads.addRequest(
+          nowUs,
+          session,
+          new UplinkMessage.SymbolRequest(request.segment(), request.deficits(), early));
+    }
+
+    long answerBytes = 10L * live.getGeneration(1).getSymbolBytes();
+    assertThat(getDownloadedBytes()).isBetween(expectedBytes, expectedBytes + answerBytes);
+  }
+
   @Test
   void shouldPassOnlySlotBetweenLongRecoveries() {
     List<Long> byteCounts = recoverForTenSeconds(2, 1.5 / DownloaderBudget.getOptionalLimit(1), 0);
