@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.push;
 
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.coordinator.Demand;
+import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.tower.PushBatch;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ final class BatchPlanner {
    */
   private static final int MAX_BURST_MS = 500;
 
+  /**
+   * Under spatial reuse a burst takes live video's deferred frames, and no repair replaces them.
+   */
+  private static final int MAX_REUSE_BURST_MS = 300;
+
   /** With this lead, a segment has about as long to arrive as a live one. More wastes airtime. */
   private static final int LEAD_MS = 1500;
 
@@ -34,12 +40,13 @@ final class BatchPlanner {
   private final int segmentCount;
   private final StreamFormat format;
   private final int lowestKbps;
-  private final double capacityKbps;
+  private final double maxBurstBits;
 
-  BatchPlanner(long nowUs, Push push, ClipEntry clip, double capacityKbps) {
+  BatchPlanner(long nowUs, Push push, ClipEntry clip, ZoneSchedule zone) {
     this.nowUs = nowUs;
     this.push = push;
-    this.capacityKbps = capacityKbps;
+    maxBurstBits =
+        zone.load().capacityKbps() * (zone.hasSpatialReuse() ? MAX_REUSE_BURST_MS : MAX_BURST_MS);
     segmentCount = clip.getSegmentCount();
     format = Demand.addOverhead(clip.format());
     lowestKbps = format.renditionKbps().get(format.getRenditionCount() - 1);
@@ -77,7 +84,7 @@ final class BatchPlanner {
         awaited && (last == null || last.getEndUs() < nowUs || push.leadMs() < START_LEAD_MS);
     double kbps =
         starting ? availableKbps : Math.min(availableKbps, Math.max(allottedKbps, lowestKbps));
-    if (starting && last == null && lowestKbps * videoMs <= MAX_BURST_MS * capacityKbps) {
+    if (starting && last == null && lowestKbps * videoMs <= maxBurstBits) {
       kbps = Math.max(kbps, START_PACE * lowestKbps);
     }
     int rendition =

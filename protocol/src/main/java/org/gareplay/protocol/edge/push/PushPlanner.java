@@ -131,7 +131,7 @@ final class PushPlanner {
     List<BatchPlanner> planners = new ArrayList<>();
     for (Push push : pushes) {
       ClipAudience audience = Objects.requireNonNull(audiences.get(push.clipId()));
-      BatchPlanner planner = new BatchPlanner(nowUs, push, audience.clip(), load.capacityKbps());
+      BatchPlanner planner = new BatchPlanner(nowUs, push, audience.clip(), zone);
       double loanKbps = isAwaited(push, audience) ? planner.computeLoanKbps(poolKbps) : 0;
       loansKbps[planners.size()] = loanKbps;
       poolKbps -= loanKbps;

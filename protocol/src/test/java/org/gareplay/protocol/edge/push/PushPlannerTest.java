@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.gareplay.protocol.edge.coordinator.SyntheticVenue;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.testing.TestMaps;
 import org.gareplay.protocol.tower.PushBatch;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +77,24 @@ class PushPlannerTest {
 
     assertThat(batchesByClipId.keySet())
         .containsExactlyInAnyOrderElementsOf(List.of(3, 2).subList(0, expectedCount));
+  }
+
+  /** The loan suffices for real time. A row of 100 blocks has spatial reuse. */
+  @ParameterizedTest
+  @CsvSource({"1, 4000, 100", "100, 4000, 200", "100, 6000, 100"})
+  void shouldStartWithBurstOnlyIfLiveVideoCanAbsorbIt(
+      int blockCount, int capacity, int expectedIntervalMs) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(blockCount, 1, 7));
+    venue.runFor(1_000_000);
+    measured = venue.getSchedule().getZone(0);
+    capacityKbps = capacity;
+    headroomKbps = 1000;
+    addViewers(1, 0, 1000);
+    runFor(TICK_US);
+
+    assertThat(measured.hasSpatialReuse()).isEqualTo(blockCount > 1);
+    assertThat(batchesByClipId.get(1).get(0).intervalUs() / 1000.0)
+        .isCloseTo(expectedIntervalMs, within(5.0));
   }
 
   @Test
