@@ -15,6 +15,8 @@ import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One occupied block, whose first heads are chosen before anything is measured. */
 class StrongHeadTest {
@@ -78,6 +80,39 @@ class StrongHeadTest {
                 network.origin.captureSegment(TestOrigin.LIVE_ID, 20_000, false)));
 
     network.runUntil(() -> network.listHeads().equals(expected), 8 * SECOND_US);
+  }
+
+  /**
+   * Sixty phones hear sixty further senders, and their transmitters differ by +-{@code spreadDb}.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 24, 40", "2, 50, 60"})
+  void shouldEndSearchAmongManySendersIfTransmittersAreAlike(
+      int spreadDb, int minCount, int maxCount) {
+    network.enrolViewers(46);
+    network.phones.forEach(phone -> phone.txBiasDb = phone.id % 2 == 0 ? spreadDb : -spreadDb);
+    network.repeatTask(
+        SECOND_US / 2,
+        () -> {
+          for (int index = 0; index < 60; index++) {
+            FrameBody body = new FrameBody.Beacon(true, 0, 0);
+            byte[] frame =
+                new Frame(
+                        TestPhone.NEIGHBOUR_ID + index, 1, true, 15, (int) network.getNowUs(), body)
+                    .toBytes();
+            network.phones.forEach(phone -> phone.receiveBytes(frame));
+          }
+        });
+    network.repeatTask(
+        SECOND_US / 5,
+        () ->
+            network.origin.publishSegment(
+                network.origin.captureSegment(TestOrigin.LIVE_ID, 20_000, false)));
+    network.runFor(8 * SECOND_US);
+
+    assertThat(network.phones)
+        .filteredOn(phone -> !phone.listBroadcasts(FrameBody.Probe.class).isEmpty())
+        .hasSizeBetween(minCount, maxCount);
   }
 
   @Test

@@ -32,6 +32,19 @@ final class StrengthSurvey {
   /** Few transmitters are stronger than the mean by more. */
   private static final double MAX_GAIN_DB = 3;
 
+  /**
+   * If this many phones' first probes deviate from their mean by less than {@link
+   * #MAX_UNIFORM_DEVIATION_DB} on average, the transmitters are alike and no search is worth its
+   * airtime.
+   */
+  private static final int MIN_UNIFORM_SAMPLE_COUNT = 24;
+
+  /** The error of a probe alone gives about 0.4 dB, and transmitters within 3 dB about 1.5. */
+  private static final double MAX_UNIFORM_DEVIATION_DB = 1;
+
+  /** Among fewer senders probes cost little, so the search for a rare strong phone continues. */
+  private static final int MIN_CROWDED_SENDER_COUNT = 50;
+
   /** On a full channel, a probe's level already shows most of the body loss. */
   private static final double PROBED_REACH_WEIGHT = 0.5;
 
@@ -52,8 +65,10 @@ final class StrengthSurvey {
   private final Downlink downlink;
   private final Map<Long, Strength.Mean> reachMeansByEpoch = new HashMap<>();
   private final Strength.Mean gainMean = new Strength.Mean();
+  private final Strength.Mean gainDeviation = new Strength.Mean();
   private @Nullable Candidate reference;
   private double meanReachDb;
+  private double senderCount;
   private int reachCount;
 
   /** The probes that the latest review has requested. */
@@ -85,7 +100,7 @@ final class StrengthSurvey {
             : Math.max(meanReachDb - MAX_STEP_DB, Math.min(meanReachDb + MAX_STEP_DB, reachDb));
     reachCount = Math.min(reachCount + 1, EPOCH_COUNT);
     meanReachDb += (sampleDb - meanReachDb) / reachCount;
-    double senderCount = Math.max(1, StrictMath.pow(10, meanReachDb / 30) - 1);
+    senderCount = Math.max(1, StrictMath.pow(10, meanReachDb / 30) - 1);
     hysteresisDb = 2 * Math.sqrt(MIN_VARIANCE + SENDER_VARIANCE / senderCount);
     reachMeansByEpoch.keySet().removeIf(other -> nowEpoch - other > EPOCH_COUNT);
     candidate.strength.addReach(
@@ -104,6 +119,7 @@ final class StrengthSurvey {
   private void addGain(Strength strength, double sampleDb) {
     if (Double.isNaN(strength.gainDb)) {
       gainMean.addSample(sampleDb);
+      gainDeviation.addSample(Math.abs(gainMean.getDeviationDb(sampleDb)));
     }
     strength.addGain(sampleDb);
   }
@@ -162,7 +178,7 @@ final class StrengthSurvey {
             return promising ? Double.MAX_VALUE : 0;
           }
           // A head may prove weak enough for a handover, and another phone one of the best.
-          double range = MAX_GAIN_DB / hysteresisDb;
+          double range = isSearchWasteful() ? 0 : MAX_GAIN_DB / hysteresisDb;
           return phone.getDuty() == Duty.HEAD
               ? cost + range - sortedCosts[0] - 1
               : lastHeadCost - cost + range;
@@ -172,6 +188,12 @@ final class StrengthSurvey {
         .sorted(Comparator.comparingDouble(benefits).reversed())
         .limit(REQUEST_COUNT)
         .forEachOrdered(phone -> requestProbe(nowUs, phone, head));
+  }
+
+  private boolean isSearchWasteful() {
+    return senderCount >= MIN_CROWDED_SENDER_COUNT
+        && gainDeviation.count >= MIN_UNIFORM_SAMPLE_COUNT
+        && gainDeviation.valueDb < MAX_UNIFORM_DEVIATION_DB;
   }
 
   /** Keeps the reference while it is a head, because each change adds its successor's error. */
