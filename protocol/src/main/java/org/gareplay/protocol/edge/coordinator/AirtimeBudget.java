@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.coordinator;
 
+import java.util.IntSummaryStatistics;
 import org.gareplay.protocol.airtime.AirtimePlan;
 
 /** What a zone's airtime carries before any overload. See journal/radio-controller.md. */
@@ -33,6 +34,12 @@ final class AirtimeBudget {
    */
   private static final double MAX_CAMERA_RESERVE = 0.2;
 
+  /**
+   * The reserve is at most this times the share of the viewers that the largest audience leaves, so
+   * a camera with few viewers costs the others little.
+   */
+  private static final double AUDIENCE_RESERVE_FACTOR = 0.4;
+
   private AirtimeBudget() {}
 
   /**
@@ -47,10 +54,11 @@ final class AirtimeBudget {
     double recentKbps = delivery.recentShare() * reliableKbps;
     double weakKbps = delivery.weakShare() * reliableKbps;
     if (spatialReuse) {
-      double cameraReserve = MAX_CAMERA_RESERVE * (1 - 1.0 / Math.max(1, demands.streams().size()));
       return Math.max(
           1,
-          Math.min(REUSE_SHARE * recentKbps, weakKbps) * (1 - reserveShare) * (1 - cameraReserve));
+          Math.min(REUSE_SHARE * recentKbps, weakKbps)
+              * (1 - reserveShare)
+              * (1 - getCameraReserve(demands)));
     }
     double segmentRate =
         demands.streams().stream()
@@ -58,5 +66,15 @@ final class AirtimeBudget {
             .sum();
     double meanKbps = (SHARED_MEDIUM_SHARE - reserveShare) * weakKbps;
     return Math.max(1, Math.min(recentKbps, meanKbps - segmentRate * SEGMENT_OVERHEAD_KILOBITS));
+  }
+
+  private static double getCameraReserve(ZoneDemands demands) {
+    IntSummaryStatistics audiences =
+        demands.streams().stream().mapToInt(demands::getAudience).summaryStatistics();
+    double otherShare =
+        audiences.getSum() == 0 ? 1 : 1 - (double) audiences.getMax() / audiences.getSum();
+    return Math.min(
+        MAX_CAMERA_RESERVE * (1 - 1.0 / Math.max(1, audiences.getCount())),
+        AUDIENCE_RESERVE_FACTOR * otherShare);
   }
 }

@@ -47,4 +47,23 @@ class AirtimeBudgetTest {
                     Collections.nCopies(cameraCount, camera), Map.of(), List.of(), playoutDelayMs)))
         .isCloseTo(expectedKbps, within(1.0));
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 9496", "100, 9120", "500, 8550"})
+  void shouldReserveLittleForCameraWithFewViewers(int viewerCount, double expectedKbps) {
+    StreamFormat format = new StreamFormat(200, 2000, List.of(4000));
+    ZoneDemands demands =
+        new ZoneDemands(
+            List.of(
+                new Directory.Entry(1, "live", false, format),
+                new Directory.Entry(2, "wide", false, format)),
+            Map.of(1, 1000 - viewerCount, 2, viewerCount),
+            List.of(),
+            2000);
+
+    assertThat(
+            AirtimeBudget.getGoodputKbps(
+                new Delivery(0.25, 0.25, 0.4, 0.5, 0.5, 1, 1, true), 40_000, true, demands))
+        .isCloseTo(expectedKbps, within(1.0));
+  }
 }
