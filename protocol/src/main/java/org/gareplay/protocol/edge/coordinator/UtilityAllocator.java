@@ -21,7 +21,7 @@ public final class UtilityAllocator {
   /**
    * Each per cent of load above the safe one must add this many per cent of played bitrate. A
    * camera with a twentieth of the audience adds less, and its load costs all viewers their motion
-   * when a head crashes or a push starts.
+   * when a head crashes or a push starts. See journal/faults-at-a-goal.md.
    */
   private static final double SLACK_PRICE = 0.22;
 
