@@ -196,8 +196,11 @@ class DirectDownloadsTest {
 
   /** Forty phones each lack ten symbols, and none has confirmed its answer yet. */
   @ParameterizedTest
-  @CsvSource({"false, 90000", "true, 30000"})
-  void shouldLetOnlyLateTopUpsExceedWindowOfStripes(boolean early, long expectedBytes) {
+  @CsvSource({"false, 11, 90000", "true, 11, 30000", "false, 9, 30000"})
+  void shouldLetOnlyLateTopUpsExceedWindowOfStripes(
+      boolean early, int congestionAgeS, long expectedBytes) {
+    downloads.serveRequests(nowUs - congestionAgeS * SECOND_US, true);
+    downloads.serveRequests(nowUs, false);
     downloaders.setLimits(100, 100);
     downloads.setMinWindowBytes(30_000);
     UplinkMessage.SymbolRequest request = createRequest(live, 1, 10);
