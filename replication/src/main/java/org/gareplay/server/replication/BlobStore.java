@@ -294,6 +294,6 @@ final class BlobStore {
     return context.getDisk().getFreeBytes()
         >= (id.equals(requiredBlob)
             ? RaftDriver.MIN_FREE_BYTES + id.fileBytes()
-            : PeerMonitor.RESERVED_BYTES);
+            : ReplicaHealth.RESERVED_BYTES);
   }
 }

@@ -47,7 +47,7 @@ final class LogCompactor {
     checkFiles();
     int entryCount = context.getConfig().blockEntryCount();
     if (appliedIndex - compacted.getLastIndex() < entryCount
-        || context.getDisk().getFreeBytes() < PeerMonitor.RESERVED_BYTES) {
+        || context.getDisk().getFreeBytes() < ReplicaHealth.RESERVED_BYTES) {
       return;
     }
     if (durableIndex - compacted.getLastIndex() >= entryCount) {

@@ -4,21 +4,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.gareplay.server.replication.PeerStatus.Flag;
 
 /** Compares a log with the entries that the other replicas have, had, or lost to damage. */
 final class PeerLogs {
   private final ReplicaContext context;
   private final LogStore store;
-  private final PeerMonitor monitor;
-  private final Map<Integer, Peer> peers;
+  private final PeerMonitor peers;
+  private final BooleanSupplier diskCurrent;
   private long lastIndexAtMajorityLoss;
 
-  PeerLogs(ReplicaContext context, LogStore store, PeerMonitor monitor, Map<Integer, Peer> peers) {
+  PeerLogs(ReplicaContext context, LogStore store, PeerMonitor peers, BooleanSupplier diskCurrent) {
     this.context = context;
     this.store = store;
-    this.monitor = monitor;
     this.peers = peers;
+    this.diskCurrent = diskCurrent;
   }
 
   /**
@@ -26,14 +27,14 @@ final class PeerLogs {
    * and all that damaged logs show.
    */
   boolean coversPeerLogs(LogPosition position) {
-    return peers.values().stream().noneMatch(peer -> hadLaterEntries(peer, position))
+    return peers.getPeers().stream().noneMatch(peer -> hadLaterEntries(peer, position))
         && listUncoveredDamagedIds(position).isEmpty();
   }
 
   private boolean hadLaterEntries(Peer peer, LogPosition position) {
     return peer.position != null
         && !position.isAtLeast(peer.position)
-        && (monitor.isReachable(peer) || !monitor.isDiskCurrent());
+        && (peers.isReachable(peer) || !diskCurrent.getAsBoolean());
   }
 
   /**
@@ -45,12 +46,12 @@ final class PeerLogs {
     if (!store.isTrusted()) {
       damages.put(context.getConfig().replicaId(), store.getDamage());
     }
-    peers.forEach(
-        (id, peer) -> {
-          if (peer.status != null && !peer.hasFlag(Flag.TRUSTED)) {
-            damages.put(id, peer.status.damage());
-          }
-        });
+    for (int id : peers.getPeerIds()) {
+      Peer peer = peers.getPeer(id);
+      if (peer.status != null && !peer.hasFlag(Flag.TRUSTED)) {
+        damages.put(id, peer.status.damage());
+      }
+    }
     boolean majorityLostData = damages.size() > 1;
     damages
         .values()
@@ -65,7 +66,7 @@ final class PeerLogs {
   void detectMajorityLoss() {
     int untrustedCount = store.isTrusted() ? 0 : 1;
     long lastIndex = store.getLastPosition().index();
-    for (Peer peer : peers.values()) {
+    for (Peer peer : peers.getPeers()) {
       if (peer.status == null || peer.hasFlag(Flag.RESTORED)) {
         return;
       }
@@ -84,35 +85,36 @@ final class PeerLogs {
 
   /** Returns the end of the newest log among this replica and its reachable peers. */
   LogPosition findNewestPosition() {
-    return monitor.getReachablePeerIds().stream()
-        .map(id -> Objects.requireNonNull(monitor.getPeer(id).status).position())
+    return peers.getReachablePeerIds().stream()
+        .map(id -> Objects.requireNonNull(peers.getPeer(id).status).position())
         .reduce(
             store.getLastPosition(), (first, second) -> first.isAtLeast(second) ? first : second);
   }
 
   /** Returns an unreachable peer without which the other two cannot continue, or none. */
   int findRequiredAbsentId() {
-    List<Integer> reachableIds = monitor.getReachablePeerIds();
+    List<Integer> reachableIds = peers.getReachablePeerIds();
     if (reachableIds.size() != 1) {
       return Exclusions.NONE;
     }
-    int absentId = monitor.getThirdId(reachableIds.get(0));
+    int absentId = peers.getThirdId(reachableIds.get(0));
     return store.findBlockedId() == reachableIds.get(0)
-            || hadLaterEntries(monitor.getPeer(absentId), findNewestPosition())
+            || hadLaterEntries(peers.getPeer(absentId), findNewestPosition())
         ? absentId
         : Exclusions.NONE;
   }
 
   /** Returns whether both peers have intact logs that lack {@code entry}. */
   boolean isLackedByAll(LogPosition entry) {
-    return !peers.isEmpty() && peers.keySet().stream().allMatch(id -> isLackedBy(id, entry));
+    return !peers.getPeerIds().isEmpty()
+        && peers.getPeerIds().stream().allMatch(id -> isLackedBy(id, entry));
   }
 
   /** A status of an earlier term may be outdated, unless no leader sends entries to that peer. */
   private boolean isLackedBy(int replicaId, LogPosition entry) {
-    PeerStatus status = monitor.getPeer(replicaId).status;
+    PeerStatus status = peers.getPeer(replicaId).status;
     return status != null
-        && monitor.isHeardWith(replicaId, Flag.TRUSTED)
+        && peers.isHeardWith(replicaId, Flag.TRUSTED)
         && (status.term() == store.getTerm() || replicaId == store.findBlockedId())
         && !status.position().isAtLeast(entry);
   }

@@ -13,16 +13,23 @@ final class PendingEntries {
 
   private final ReplicaContext context;
   private final LogStore store;
-  private final PeerMonitor peers;
+  private final PeerLogs peerLogs;
+  private final ReplicaHealth health;
   private final BlobStore blobs;
   private long commitIndex;
   private long nextCheckUs;
   private @Nullable BlobId lostBlob;
 
-  PendingEntries(ReplicaContext context, LogStore store, PeerMonitor peers, BlobStore blobs) {
+  PendingEntries(
+      ReplicaContext context,
+      LogStore store,
+      PeerLogs peerLogs,
+      ReplicaHealth health,
+      BlobStore blobs) {
     this.context = context;
     this.store = store;
-    this.peers = peers;
+    this.peerLogs = peerLogs;
+    this.health = health;
     this.blobs = blobs;
   }
 
@@ -51,7 +58,7 @@ final class PendingEntries {
       BlobId blob = store.readOperation(index).blob;
       if (blob != null
           && isBlocking(index, blob)
-          && peers.getLogs().isLackedByAll(store.getPosition(index))) {
+          && peerLogs.isLackedByAll(store.getPosition(index))) {
         logger.warn(
             "Dropping the unacknowledged entries from index {}: no follower can store {}",
             index,
@@ -69,6 +76,6 @@ final class PendingEntries {
       lostBlob = blob;
       return true;
     }
-    return store.getPosition(index).term() == store.getTerm() && peers.acceptsOnlyEntries();
+    return store.getPosition(index).term() == store.getTerm() && health.acceptsOnlyEntries();
   }
 }

@@ -60,6 +60,8 @@ final class RaftDriver implements Transport, StateMachine {
   private final ReplicaContext context;
   private final LogStore store;
   private final PeerMonitor peers;
+  private final PeerLogs peerLogs;
+  private final ReplicaHealth health;
   private final BlobStore blobs;
   private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
@@ -95,10 +97,18 @@ final class RaftDriver implements Transport, StateMachine {
   private @Nullable RuntimeException failure;
 
   @SuppressWarnings("FutureReturnValueIgnored") // runDueTasks checks the node's status instead.
-  RaftDriver(ReplicaContext context, LogStore store, PeerMonitor peers, BlobStore blobs) {
+  RaftDriver(
+      ReplicaContext context,
+      LogStore store,
+      PeerMonitor peers,
+      PeerLogs peerLogs,
+      ReplicaHealth health,
+      BlobStore blobs) {
     this.context = context;
     this.store = store;
     this.peers = peers;
+    this.peerLogs = peerLogs;
+    this.health = health;
     this.blobs = blobs;
     scheduler = new RaftScheduler(context);
     earliestElectionUs =
@@ -214,7 +224,7 @@ final class RaftDriver implements Transport, StateMachine {
   /** Excludes a lost replica, or includes one that has returned. Only the leader may call this. */
   void proposeDueExclusion() {
     Integer excludedId = store.findSettledExcludedId();
-    int lostId = peers.findLostId();
+    int lostId = health.findLostId();
     if (excludedId == null || context.getDisk().getFreeBytes() < VOTE_RESERVED_BYTES) {
       return;
     }
@@ -237,7 +247,7 @@ final class RaftDriver implements Transport, StateMachine {
     if (blockedRequest != null && countAcceptableEntries(blockedRequest) > 0) {
       onAppendRequest(blockedRequest);
     }
-    if (isLeader() && peers.shouldAvoidLeadership()) {
+    if (isLeader() && health.shouldAvoidLeadership()) {
       node.toFollower(getTerm());
     }
     scheduler.runDueTasks();
@@ -325,14 +335,12 @@ final class RaftDriver implements Transport, StateMachine {
   /** Returns false for the request of a candidate that may lack entries that this replica lost. */
   private boolean isSupportable(RaftMessage message) {
     if (message instanceof PreVoteRequest request) {
-      return peers
-          .getLogs()
-          .coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+      return peerLogs.coversPeerLogs(
+          new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
     }
     return !(message instanceof VoteRequest request)
-        || peers
-            .getLogs()
-            .coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+        || peerLogs.coversPeerLogs(
+            new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
   }
 
   private void onAppendRequest(AppendEntriesRequest request) {
@@ -483,7 +491,7 @@ final class RaftDriver implements Transport, StateMachine {
   }
 
   private boolean mayStartElection() {
-    return context.getNowUs() >= earliestElectionUs && !peers.shouldAvoidLeadership();
+    return context.getNowUs() >= earliestElectionUs && !health.shouldAvoidLeadership();
   }
 
   private void sendNow(RaftEndpoint target, RaftMessage message) {

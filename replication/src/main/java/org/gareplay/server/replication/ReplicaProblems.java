@@ -17,19 +17,25 @@ final class ReplicaProblems {
   private final ReplicaContext context;
   private final LogStore store;
   private final PeerMonitor peers;
+  private final RestartRecovery recovery;
   private final PendingEntries pending;
 
   ReplicaProblems(
-      ReplicaContext context, LogStore store, PeerMonitor peers, PendingEntries pending) {
+      ReplicaContext context,
+      LogStore store,
+      PeerMonitor peers,
+      RestartRecovery recovery,
+      PendingEntries pending) {
     this.context = context;
     this.store = store;
     this.peers = peers;
+    this.recovery = recovery;
     this.pending = pending;
   }
 
   /** Returns null if only an election, free space or catching up can be missing. */
   @Nullable String findWaitReason(boolean joined, String startCommand) {
-    List<Integer> retiringIds = peers.listRetiringPeerIds();
+    List<Integer> retiringIds = recovery.listRetiringPeerIds();
     if (!retiringIds.isEmpty()) {
       return ("'gareplay match new' retired this match on replicas %s: stop this replica, run that"
               + " command on its data directory, and start it again; if it was a mistake, start"
@@ -43,11 +49,11 @@ final class ReplicaProblems {
       return "waiting for replicas " + peers.listUnansweredPeerIds() + explainWait(startCommand);
     }
     List<Integer> damagedIds =
-        peers.getLogs().listUncoveredDamagedIds(peers.getLogs().findNewestPosition());
+        recovery.getLogs().listUncoveredDamagedIds(recovery.getLogs().findNewestPosition());
     if (!damagedIds.isEmpty()) {
       return describeDamage(damagedIds);
     }
-    int absentId = peers.getLogs().findRequiredAbsentId();
+    int absentId = recovery.getLogs().findRequiredAbsentId();
     if (absentId != Exclusions.NONE) {
       return "no leader: replica %d may hold the latest data; %s"
           .formatted(absentId, describeReplacement(startCommand));
@@ -89,7 +95,7 @@ final class ReplicaProblems {
     }
     return safeRemedy
         + "; "
-        + (peers.isDeclarationUsed()
+        + (recovery.isDeclarationUsed()
             ? "--disk-is-current is ignored until this replica has started once without it"
             : "a last resort, which loses acknowledged data if either running replica has an old"
                 + " copy of its disk, is to stop this replica and run once: "

@@ -66,6 +66,10 @@ public final class ReplicatedLog {
   private final LogStore store;
   private final LeaderProgress progress;
   private final PeerMonitor peers;
+  private final RestartRecovery recovery;
+  private final ReplicaHealth health;
+  private final PendingRestores restores;
+  private final StatusExchange statuses;
   private final BlobStore blobs;
   private final LogCompactor compactor;
   private final PendingEntries pending;
@@ -91,11 +95,15 @@ public final class ReplicatedLog {
     this.context = context;
     store = new LogStore(context);
     progress = new LeaderProgress(context, store);
-    peers = new PeerMonitor(context, store, progress);
+    peers = new PeerMonitor(context);
+    recovery = new RestartRecovery(context, store, peers);
+    health = new ReplicaHealth(context, store, peers, progress);
+    restores = new PendingRestores(context, peers);
+    statuses = new StatusExchange(context, store, peers, recovery, health, restores);
     blobs = new BlobStore(context, store, peers);
     compactor = new LogCompactor(context, store, blobs);
-    pending = new PendingEntries(context, store, peers, blobs);
-    problems = new ReplicaProblems(context, store, peers, pending);
+    pending = new PendingEntries(context, store, recovery.getLogs(), health, blobs);
+    problems = new ReplicaProblems(context, store, peers, recovery, pending);
     outdated = DirectoryMarkers.isOutdated(context.getDisk());
     nextWaitWarningUs = context.getNowUs() + WAIT_WARNING_INTERVAL_US;
   }
@@ -104,7 +112,7 @@ public final class ReplicatedLog {
     WireReader reader = new WireReader(message);
     PeerMessageType type = PeerMessageType.readFrom(reader);
     if (type == PeerMessageType.STATUS) {
-      peers.onStatus(replicaId, reader);
+      statuses.onStatus(replicaId, reader);
     } else if (type == PeerMessageType.BLOB_REQUEST && !peers.isForeign(replicaId)) {
       // A file has its own checksum, so even a replica that waits for its peers can serve it.
       blobs.onBlobRequest(replicaId, reader);
@@ -119,7 +127,7 @@ public final class ReplicatedLog {
   }
 
   public void runDueTasks(Listener listener) {
-    peers.sendDueStatus();
+    statuses.sendDueStatus();
     if (outdated) {
       if (raft != null) {
         leaveRaft(listener);
@@ -138,8 +146,8 @@ public final class ReplicatedLog {
               index -> appliedIndex = index,
               index -> applyOperation(store.readOperation(index), listener));
     }
-    if (peers.tryJoin() || pending.dropBlockingEntries(raft != null && raft.isLeader())) {
-      raft = new RaftDriver(context, store, peers, blobs);
+    if (recovery.tryJoin() || pending.dropBlockingEntries(raft != null && raft.isLeader())) {
+      raft = new RaftDriver(context, store, peers, recovery.getLogs(), health, blobs);
     }
     RaftDriver driver = raft;
     if (driver == null) {
@@ -174,7 +182,7 @@ public final class ReplicatedLog {
   public void stopReplication(Listener listener) {
     stopped = true;
     if (!outdated) {
-      peers.markStopped();
+      statuses.announceStop();
     }
     leaveRaft(listener);
   }
@@ -195,7 +203,7 @@ public final class ReplicatedLog {
   }
 
   private void sealFinalLog() {
-    if (!sealed && peers.hasFinalLog()) {
+    if (!sealed && recovery.hasFinalLog()) {
       sealed = true;
       store.writeSeal();
     }
@@ -203,7 +211,7 @@ public final class ReplicatedLog {
 
   /** Returns whether the stopped replica still waits to hear that a peer has stopped too. */
   public boolean isSealPending() {
-    return !sealed && peers.isCaughtUp() && !peers.getReachablePeerIds().isEmpty();
+    return !sealed && recovery.isCaughtUp() && !peers.getReachablePeerIds().isEmpty();
   }
 
   private void applyEntries(long commitIndex, Listener listener) {
@@ -232,15 +240,16 @@ public final class ReplicatedLog {
   }
 
   private void updateRecovery() {
-    if (!peers.isCaughtUp() && peers.getLogs().coversPeerLogs(store.getPosition(appliedIndex))) {
+    if (!recovery.isCaughtUp()
+        && recovery.getLogs().coversPeerLogs(store.getPosition(appliedIndex))) {
       if (!store.isTrusted()) {
         store.setTrusted(true);
       }
       if (appliedIndex > 0) {
-        peers.markCaughtUp();
+        statuses.announceCaughtUp();
       }
     }
-    if (peers.isCaughtUp() && !filesRepaired) {
+    if (recovery.isCaughtUp() && !filesRepaired) {
       filesRepaired = blobs.isRepaired() || context.getConfig().replicaCount() == 1;
       filesCopied |= filesRepaired || !blobs.isFetching();
     }
@@ -261,7 +270,8 @@ public final class ReplicatedLog {
   }
 
   public long getNextTimerUs() {
-    return Math.min(peers.getNextTimerUs(), raft == null ? Long.MAX_VALUE : raft.getNextTimerUs());
+    return Math.min(
+        statuses.getNextTimerUs(), raft == null ? Long.MAX_VALUE : raft.getNextTimerUs());
   }
 
   /** Returns whether this replica leads and has applied every entry of the earlier terms. */
@@ -288,11 +298,11 @@ public final class ReplicatedLog {
    * is not retired. It may still be copying blobs.
    */
   public boolean isCaughtUp() {
-    return peers.isCaughtUp() && !isRetired() && !outdated;
+    return recovery.isCaughtUp() && !isRetired() && !outdated;
   }
 
   private boolean isRetired() {
-    return !peers.listRetiringPeerIds().isEmpty();
+    return !recovery.listRetiringPeerIds().isEmpty();
   }
 
   /**
@@ -300,7 +310,7 @@ public final class ReplicatedLog {
    * existed. Later entries that they had committed may then be gone without a trace.
    */
   public boolean mayLackEntriesAfter(int index) {
-    return index <= peers.getLogs().getLastIndexAtMajorityLoss();
+    return index <= recovery.getLogs().getLastIndexAtMajorityLoss();
   }
 
   public int getReplicaCount() {
@@ -355,13 +365,13 @@ public final class ReplicatedLog {
           + " entries; start a new match in new data directories";
     }
     boolean needsSpace = withBlob || context.getDisk().getFreeBytes() < RaftDriver.MIN_FREE_BYTES;
-    List<Integer> fullReplicaIds = needsSpace ? peers.findFullReplicas() : List.of();
+    List<Integer> fullReplicaIds = needsSpace ? health.findFullReplicas() : List.of();
     return fullReplicaIds.isEmpty()
         ? null
         : "disk full on origin replicas "
             + fullReplicaIds
             + ": less than "
-            + (PeerMonitor.RESERVED_BYTES >> 20)
+            + (ReplicaHealth.RESERVED_BYTES >> 20)
             + " MiB free";
   }
 
@@ -440,16 +450,16 @@ public final class ReplicatedLog {
 
   /** Returns the id of a restore, here or on a peer, that no applied entry records, or 0. */
   public long findPendingRestoreId() {
-    return peers.findPendingRestoreId();
+    return restores.findPendingRestoreId();
   }
 
   /** Unlike {@link #findPendingRestoreId}, this needs no status of the restored replica. */
   public boolean hasAppliedRestores() {
-    return findPendingRestoreId() == 0 && !peers.isPendingRestore(store.getState().restoreId());
+    return findPendingRestoreId() == 0 && !restores.isPendingRestore(store.getState().restoreId());
   }
 
   public void markRestoreApplied(long restoreId) {
-    peers.markRestoreApplied(restoreId);
+    restores.markRestoreApplied(restoreId);
   }
 
   public void sendPeerMessage(int replicaId, Consumer<WireWriter> messageWriter) {
