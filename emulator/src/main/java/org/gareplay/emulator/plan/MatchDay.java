@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.scenario.Limits;
+import org.gareplay.server.ingest.VideoFormat;
 
 /**
  * The scenario of a plan: the conditions of scenarios/match-day.json in the planned ground, with
@@ -30,8 +31,7 @@ final class MatchDay {
         "declared": {"map_error_m": 3},
         "phones": {"body_loss_db": [0, 5], "tx_bias_db": [-3, 3], "rssi_bias_db": [-6, 6],
                    "send_jitter_ms": [1, 5], "scan_gap_s": 30, "scan_ms": [50, 150]},
-        "streams": [{"name": "live", "segment_ms": 200, "offset_s": 2,
-                     "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4]}]
+        "streams": [{"name": "live", "segment_ms": 200, "offset_s": 2}]
       }
       """;
   private static final int BLOCKS_PER_INTERFERER = 33;
@@ -61,6 +61,10 @@ final class MatchDay {
     ObjectNode scenario =
         (ObjectNode) Json.parseDocument(CONDITIONS.getBytes(StandardCharsets.UTF_8));
     scenario.put("duration_s", Math.min(Limits.MAX_DURATION_S, SETTLING_TIME_S + durationS));
+    ArrayNode lowerMbps = scenario.withObject("/streams/0").putArray("renditions_mbps");
+    VideoFormat.DEFAULT.stream().renditionKbps().stream()
+        .skip(1)
+        .forEach(kbps -> lowerMbps.add(kbps / 1000.0));
     ObjectNode area =
         scenario
             .putArray("layout")

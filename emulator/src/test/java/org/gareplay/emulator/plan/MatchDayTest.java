@@ -48,6 +48,12 @@ class MatchDayTest {
   }
 
   @Test
+  void scenario_hasTheDefaultRenditionsOfPublish() throws IOException {
+    assertThat(createSample(List.of(createBlock(0, 4.6))).streams().get(0).encoding().lowerMbps())
+        .containsExactly(3.2, 2.4, 1.6, 1.2, 0.8, 0.6, 0.4);
+  }
+
+  @Test
   void thinBlock_keepsItsShapeAndSlope() throws IOException {
     List<Seat> seats = new ArrayList<>();
     for (int index = 0; index < 120; index++) {
