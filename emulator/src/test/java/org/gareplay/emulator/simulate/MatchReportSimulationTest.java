@@ -77,7 +77,8 @@ class MatchReportSimulationTest extends SimulationFixture {
               {'at_s':128,'duration_s':20,'action':'crash','target':{'role':'origin_leader'}},
               {'at_s':183,'duration_s':20,'action':'crash','target':{'role':'head'}},
               {'at_s':244,'duration_s':30,'action':'cut','links':['radio_rx','tower'],'target':{'role':'member','count':3}},
-              {'at_s':300,'duration_s':20,'action':'pause','target':{'role':'camera'}}]"""),
+              {'at_s':300,'duration_s':20,'action':'pause','target':{'role':'camera'}},
+              {'at_s':420,'duration_s':20,'action':'crash','target':{'role':'edge','count':2}}]"""),
         new SamplingPlugin());
     MatchReport report = buildReport();
     List<Played> history = readEvents(Played.class);
@@ -104,7 +105,7 @@ class MatchReportSimulationTest extends SimulationFixture {
                 .collect(groupingBy(fetched -> fetched.source().name(), counting())));
     assertThat(report.total().figures().delayMs())
         .isCloseTo(computeDelayMs(history), withinPercentage(2));
-    assertThat(report.missing()).singleElement().asString().contains("has no record");
+    assertThat(report.missing()).hasSize(3).allMatch(note -> note.contains("has no record"));
     assertThat(report.incidents().toString()).contains("No video from the camera");
   }
 
