@@ -2,7 +2,6 @@ package org.gareplay.emulator.campaign;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,15 +48,11 @@ final class GoalGenerator {
     generator.addRadio();
     generator.addPhones();
     generator.addCameras();
-    int blockCount = generator.parseDocument().getClusterCount();
+    int blockCount = ScenarioParser.parseDocument(generator.document).getClusterCount();
     generator.addTower(blockCount);
     generator.addClips();
     generator.addEvents(blockCount);
-    return generator.parseDocument();
-  }
-
-  private Scenario parseDocument() {
-    return ScenarioParser.parseJson(document.toString(), Path.of(""), List.of());
+    return ScenarioParser.parseDocument(generator.document);
   }
 
   private void addRadio() {

@@ -2,7 +2,6 @@ package org.gareplay.emulator.campaign;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -62,18 +61,14 @@ public final class ScenarioGenerator {
     generator.document.set("layout", LayoutGenerator.generateLayout(generator.draws, seed));
     generator.addRadio();
     generator.addPhones();
-    generator.addServers(generator.parseDocument().getClusterCount());
+    generator.addServers(ScenarioParser.parseDocument(generator.document).getClusterCount());
     generator.addContent();
-    Scenario scenario = generator.parseDocument();
+    Scenario scenario = ScenarioParser.parseDocument(generator.document);
     ArrayNode events = generator.document.putArray("events");
     generator.addForeignTransmitters(events, scenario.drawVenue().clusters());
     generator.addQuietScenes(events);
     events.addAll(new FaultGenerator(generator.draws, scenario).generateEvents());
-    return generator.parseDocument();
-  }
-
-  private Scenario parseDocument() {
-    return ScenarioParser.parseJson(document.toString(), Path.of(""), List.of());
+    return ScenarioParser.parseDocument(generator.document);
   }
 
   private void addRadio() {

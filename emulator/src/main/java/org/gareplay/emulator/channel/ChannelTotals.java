@@ -17,9 +17,4 @@ public record ChannelTotals(
     long queueDropCount,
     long deliveryCount,
     long nearReceptionCount,
-    long collisionCount) {
-
-  public double getCollisionShare() {
-    return nearReceptionCount == 0 ? 0 : (double) collisionCount / nearReceptionCount;
-  }
-}
+    long collisionCount) {}

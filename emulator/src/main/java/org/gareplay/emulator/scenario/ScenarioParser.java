@@ -34,6 +34,11 @@ public final class ScenarioParser {
         Overrides.parseAssignments(assignments));
   }
 
+  /** Parses a generated {@code document}, which names no file, without modifying it. */
+  public static Scenario parseDocument(JsonNode document) {
+    return parseJson(document.toString(), Path.of(""), List.of());
+  }
+
   static Scenario applyValues(Scenario scenario, Map<String, String> values) {
     return readDocument(
         Json.parseDocument(scenario.json().getBytes(StandardCharsets.UTF_8)),

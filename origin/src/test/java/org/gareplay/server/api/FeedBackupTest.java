@@ -32,25 +32,14 @@ class FeedBackupTest {
   void shouldRestoreTheAcceptedVideoOfAnOpenFeed() throws Exception {
     byte[] video =
         BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, SEGMENT_COUNT).toMp4();
+    Path backup = directory.resolve("backup");
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       String fan = origins.issueTicket(1);
-      String name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
-      origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+      String name = origins.startApprovedFeed(fan);
       LoopbackOrigins.parseSuccess(
           origins.sendRequest(0, fan, "POST feeds/" + name + "/data?offset=0", video));
-      origins.close();
-      List<Path> sources = IntStream.range(0, 3).mapToObj(origins::getDataDirectory).toList();
-      Backups backups = new Backups(origins.keys.readSigningKey());
-      Path backup = directory.resolve("backup");
-      Backups.Summary summary = backups.createBackup(sources.subList(1, 3), backup);
-      DirectoryRotation.rotateDirectories(sources, ".old", Revocations.ALL, (source, target) -> {});
-      backups.restoreBackup(backup, sources.get(summary.replicaId()));
-
-      origins.startServers();
-      for (int id = 0; id < 3; id++) {
-        origins.waitUntilHealthy(id);
-      }
-      origins.servers[summary.replicaId()].close();
+      int restoredId = restoreFromBackup(origins, backup);
+      origins.servers[restoredId].close();
       LoopbackOrigins.waitUntil(
           () -> origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode() != 503);
       assertThat(origins.requestAsOperator(0, "GET clips/" + name).path("end_reason").asText())
@@ -64,7 +53,7 @@ class FeedBackupTest {
               .orElseThrow();
       assertThat(Files.size(piece)).isGreaterThan(video.length);
       Files.delete(piece);
-      assertThatThrownBy(() -> backups.verifyBackup(backup))
+      assertThatThrownBy(() -> new Backups(origins.keys.readSigningKey()).verifyBackup(backup))
           .hasMessageContaining(piece.getFileName().toString());
     }
   }
@@ -72,26 +61,16 @@ class FeedBackupTest {
   @Test
   void shouldRestoreWithheldVideoWithoutItsHost() throws Exception {
     byte[] video = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 2).toMp4();
+    Path backup = directory.resolve("backup");
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       String fan = origins.issueTicket(1);
-      String name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
-      origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+      String name = origins.startApprovedFeed(fan);
       origins.requestAsOperator(0, "POST streams/" + name + "/stop");
       LoopbackOrigins.parseSuccess(
           origins.sendRequest(0, fan, "POST feeds/" + name + "/data?offset=0", video));
       assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
       origins.requestAsOperator(0, "POST streams/" + name + "/resume");
-      origins.close();
-      List<Path> sources = IntStream.range(0, 3).mapToObj(origins::getDataDirectory).toList();
-      Backups backups = new Backups(origins.keys.readSigningKey());
-      Path backup = directory.resolve("backup");
-      Backups.Summary summary = backups.createBackup(sources.subList(1, 3), backup);
-      DirectoryRotation.rotateDirectories(sources, ".old", Revocations.ALL, (source, target) -> {});
-      backups.restoreBackup(backup, sources.get(summary.replicaId()));
-      origins.startServers();
-      for (int id = 0; id < 3; id++) {
-        origins.waitUntilHealthy(id);
-      }
+      restoreFromBackup(origins, backup);
 
       origins.publishWithheldSegments(name, directory.resolve("release"));
 
@@ -100,5 +79,20 @@ class FeedBackupTest {
       assertThat(origins.requestAsOperator(0, "GET feeds/" + name + "/withheld").path("tokens"))
           .isEmpty();
     }
+  }
+
+  /** Restarts {@code origins} from a new backup, and returns the replica that received it. */
+  private static int restoreFromBackup(LoopbackOrigins origins, Path backup) throws Exception {
+    origins.close();
+    List<Path> sources = IntStream.range(0, 3).mapToObj(origins::getDataDirectory).toList();
+    Backups backups = new Backups(origins.keys.readSigningKey());
+    int replicaId = backups.createBackup(sources.subList(1, 3), backup).replicaId();
+    DirectoryRotation.rotateDirectories(sources, ".old", Revocations.ALL, (source, target) -> {});
+    backups.restoreBackup(backup, sources.get(replicaId));
+    origins.startServers();
+    for (int id = 0; id < 3; id++) {
+      origins.waitUntilHealthy(id);
+    }
+    return replicaId;
   }
 }

@@ -456,8 +456,7 @@ class FeedDurabilityTest {
 
   private void startApprovedFeed(int phoneId) throws Exception {
     fan = origins.issueTicket(phoneId);
-    name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
-    origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+    name = origins.startApprovedFeed(fan);
   }
 
   private void waitForMatchTime(long durationMs) throws Exception {

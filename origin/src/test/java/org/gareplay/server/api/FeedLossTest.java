@@ -49,8 +49,7 @@ class FeedLossTest {
   void startFeed() throws Exception {
     origins = new LoopbackOrigins(directory);
     fan = origins.issueTicket(1);
-    name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
-    origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+    name = origins.startApprovedFeed(fan);
   }
 
   @AfterEach

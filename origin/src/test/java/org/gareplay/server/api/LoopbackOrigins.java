@@ -176,6 +176,13 @@ final class LoopbackOrigins implements AutoCloseable {
     return requestJson(id, adminToken, route, "");
   }
 
+  /** Starts a feed on replica 0, approves it, and returns its name. */
+  String startApprovedFeed(String ticket) throws IOException, InterruptedException {
+    String name = requestJson(0, ticket, "POST feeds", "").path("name").asText();
+    requestAsOperator(0, "POST clips/" + name + "/approve");
+    return name;
+  }
+
   /** Does what {@code spool publish} does for a fan's camera. */
   void publishWithheldSegments(String feedName, Path spool) throws IOException {
     WithheldFeedClient segments =

@@ -52,18 +52,7 @@ class AccountTest {
     }
     List<List<Account>> answers = new ArrayList<>();
     for (int stepCount = 0; stepCount < 500; stepCount++) {
-      for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
-        node.scheduleCall(
-            cluster.nowUs,
-            () ->
-                node.origin.awaitCurrent(
-                    cluster.nowUs,
-                    result -> {
-                      if (result.isOk()) {
-                        answers.add(node.origin.getAccounts().listAccounts());
-                      }
-                    }));
-      }
+      cluster.readEachReplica(origin -> answers.add(origin.getAccounts().listAccounts()));
       cluster.advanceMs(10);
     }
 

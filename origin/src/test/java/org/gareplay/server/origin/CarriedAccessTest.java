@@ -65,18 +65,12 @@ class CarriedAccessTest {
       cluster.nodes.subList(0, 3).forEach(node -> node.sendDelayUs = 30_000);
       List<Integer> serials = new ArrayList<>();
       for (int stepCount = 0; stepCount < 400; stepCount++) {
-        for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
-          node.scheduleCall(
-              cluster.nowUs,
-              () ->
-                  node.origin.awaitCurrent(
-                      cluster.nowUs,
-                      result -> {
-                        if (result.isOk() && node.origin.getTickets().getMatchId() != 0) {
-                          serials.add(node.origin.getTickets().getSerial(7));
-                        }
-                      }));
-        }
+        cluster.readEachReplica(
+            origin -> {
+              if (origin.getTickets().getMatchId() != 0) {
+                serials.add(origin.getTickets().getSerial(7));
+              }
+            });
         cluster.advanceMs(10);
         if (cluster.edge.tickets.getMatchId() != 0) {
           serials.add(cluster.edge.tickets.getSerial(7));

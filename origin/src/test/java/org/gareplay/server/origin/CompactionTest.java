@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.recursive.comparison.RecursiveComparisonConfiguration;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.media.StreamFormat;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.origin.entry.Command;
@@ -243,8 +242,7 @@ class CompactionTest {
   }
 
   private void assertKeepsEverySegment() {
-    cluster.assertConverged();
-    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+    cluster.assertConvergedWithoutLoss();
     for (int id = 0; id < 3; id++) {
       MatchState match = cluster.getOrigin(id).getMatch();
       assertThat(cluster.acknowledged)

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.replication.ReplicaStatus.Role;
 import org.gareplay.server.replication.StartMode;
@@ -47,10 +46,7 @@ class OldDiskTest {
       assertThat(cluster.getOrigin(RESTORED_ID).getStatus().problem())
           .startsWith("waiting for replicas [0]");
       cluster.startNode(INTACT_ID);
-      cluster.assertConverged();
-      assertThat(cluster.acknowledged)
-          .extracting(Manifest::sha256)
-          .isEqualTo(cluster.capturedHashes);
+      cluster.assertConvergedWithoutLoss();
       assertThat(cluster.getOrigin(RESTORED_ID).getMatch().getCatalogue().findClip("goal"))
           .isNotNull();
     }

@@ -64,10 +64,7 @@ class OriginFaultTest {
         if (fault.equals("crash")) {
           cluster.startNode(leaderId);
         }
-        cluster.assertConverged();
-        assertThat(cluster.acknowledged)
-            .extracting(Manifest::sha256)
-            .isEqualTo(cluster.capturedHashes);
+        cluster.assertConvergedWithoutLoss();
       }
     }
   }
@@ -279,10 +276,7 @@ class OriginFaultTest {
       assertThatThrownBy(cluster.getOrigin(damagedId)::getMatch)
           .hasMessageContaining("not caught up");
       cluster.startNode(leaderId);
-      cluster.assertConverged();
-      assertThat(cluster.acknowledged)
-          .extracting(Manifest::sha256)
-          .isEqualTo(cluster.capturedHashes);
+      cluster.assertConvergedWithoutLoss();
     }
   }
 
@@ -380,10 +374,7 @@ class OriginFaultTest {
       assertThat(cluster.refusals).isNotEmpty().allMatch(reason -> reason.contains("disk full"));
 
       cluster.nodes.subList(0, 2).forEach(node -> node.disk.setFreeBytes(1 << 30));
-      cluster.assertConverged();
-      assertThat(cluster.acknowledged)
-          .extracting(Manifest::sha256)
-          .isEqualTo(cluster.capturedHashes);
+      cluster.assertConvergedWithoutLoss();
     }
   }
 

@@ -71,9 +71,7 @@ class StreamFormatTest extends ShortSegmentFixture {
     cluster.advanceMs(3000);
     cluster.setIsolated(PUBLISHER, false);
     cluster.advanceMs(2000);
-    cluster.assertConverged();
-
-    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+    cluster.assertConvergedWithoutLoss();
     assertThat(cluster.edge.directory.findStream("live").format()).isEqualTo(StreamFormat.BASIC);
     // A phone that missed the change skips the numbers in between.
     int firstLongNumber = 25 + Timeline.MAX_AGE_MS / SHORT_FORMAT.segmentMs();

@@ -1,8 +1,5 @@
 package org.gareplay.server.origin;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,7 +50,6 @@ abstract class ThreeReplicaFixture {
     for (int id : returningIds) {
       cluster.startNode(id);
     }
-    cluster.assertConverged();
-    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+    cluster.assertConvergedWithoutLoss();
   }
 }

@@ -578,6 +578,27 @@ final class VirtualCluster implements AutoCloseable {
     }
   }
 
+  void assertConvergedWithoutLoss() {
+    assertConverged();
+    assertThat(acknowledged).extracting(Manifest::sha256).isEqualTo(capturedHashes);
+  }
+
+  /** Starts a read barrier on each replica, and calls {@code reader} on those that pass it. */
+  void readEachReplica(Consumer<Origin> reader) {
+    for (Node node : nodes.subList(0, replicaCount)) {
+      node.scheduleCall(
+          nowUs,
+          () ->
+              node.origin.awaitCurrent(
+                  nowUs,
+                  result -> {
+                    if (result.isOk()) {
+                      reader.accept(node.origin);
+                    }
+                  }));
+    }
+  }
+
   List<Manifest> listTopManifests() {
     return published.values().stream()
         .filter(manifest -> manifest.segment().rendition() == 0)

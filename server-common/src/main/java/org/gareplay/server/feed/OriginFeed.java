@@ -77,7 +77,6 @@ public final class OriginFeed {
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private Directory directory = Directory.EMPTY;
   private FeedSelection selection = FeedSelection.ALL;
-  private long malformedMessageCount;
   private Consumer<OriginMessage.SectorPeak> peakListener = peak -> {};
 
   /** {@code edgeFactory} is called again if the match changes or its time steps back. */
@@ -156,7 +155,6 @@ public final class OriginFeed {
     try {
       message = OriginMessage.parseMessage(bytes);
     } catch (MalformedMessageException e) {
-      malformedMessageCount++;
       return;
     }
     onMessage(nowUs, replicaId, message);
@@ -358,10 +356,6 @@ public final class OriginFeed {
   /** Returns the latest receipt. Any thread may call this. */
   public OriginMessage.CommitReceipt getReceipt() {
     return link.getReceipt();
-  }
-
-  public long getMalformedMessageCount() {
-    return malformedMessageCount;
   }
 
   private void sendSubscriptions(long nowUs) {
