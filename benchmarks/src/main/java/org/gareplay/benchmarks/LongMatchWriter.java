@@ -20,7 +20,7 @@ import org.gareplay.server.message.SegmentDeadline;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.MatchEntry;
 import org.gareplay.server.origin.entry.SavedSegment;
-import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.entry.Signer;
 import org.gareplay.server.origin.state.CaptureTime;
 import org.gareplay.server.origin.state.MatchState;
@@ -128,13 +128,13 @@ final class LongMatchWriter {
   private Segment writeSegmentFiles(int ordinal) {
     Directory.Entry stream = streams.get(ordinal % streams.size());
     int number = 1 + ordinal / streams.size();
-    SegmentSlot slot =
-        new SegmentSlot(
+    CaptureInterval interval =
+        new CaptureInterval(
             number, number - 1, startMs - 2 * SEGMENT_MS + ordinal % streams.size(), SEGMENT_MS);
     SegmentBuilder builder =
         new SegmentBuilder(
             stream.streamId(),
-            slot,
+            interval,
             stream.format(),
             PAYLOAD_BYTES * 100,
             state.getAccess().getActiveKey(startMs),
@@ -144,8 +144,8 @@ final class LongMatchWriter {
         (generation, content) -> {});
     SegmentBuilder.Result result =
         builder.finishSegment(
-            slot.getEndMs(),
-            CaptureTime.createExact(slot.getEndMs()),
+            interval.getEndMs(),
+            CaptureTime.createExact(interval.getEndMs()),
             /* live= */ true,
             /* last= */ false,
             stream.streamId());

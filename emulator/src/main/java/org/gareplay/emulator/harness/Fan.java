@@ -18,7 +18,7 @@ final class Fan {
   private static final int NO_ABSENCE = -1;
 
   private final RunContext context;
-  private final Map<String, CameraFeed> cameras;
+  private final Map<String, SimulatedCamera> cameras;
   private final PhoneState phone;
   private final @Nullable String initialStream;
 
@@ -37,7 +37,7 @@ final class Fan {
 
   Fan(
       RunContext context,
-      Map<String, CameraFeed> cameras,
+      Map<String, SimulatedCamera> cameras,
       PhoneState phone,
       @Nullable String initialStream) {
     this.cameras = cameras;
@@ -250,7 +250,7 @@ final class Fan {
     }
   }
 
-  private CameraFeed getCamera(String name) {
+  private SimulatedCamera getCamera(String name) {
     return Objects.requireNonNull(cameras.get(name));
   }
 }

@@ -10,7 +10,7 @@ import org.gareplay.emulator.scenario.Scenario;
 final class Fans {
   private final List<Fan> fans = new ArrayList<>();
 
-  Fans(RunContext context, Map<String, CameraFeed> cameras) {
+  Fans(RunContext context, Map<String, SimulatedCamera> cameras) {
     Scenario scenario = context.scenario;
     int[] streamIndexes = scenario.drawInitialStreams();
     for (PhoneState phone : context.phones) {

@@ -76,7 +76,7 @@ public final class Harness implements TransmitListener, Closeable {
 
   private final RunContext context;
   private final ProtocolPlugin plugin;
-  private final Map<String, CameraFeed> cameras = new HashMap<>();
+  private final Map<String, SimulatedCamera> cameras = new HashMap<>();
   private final Publications publications;
   private final Fans fans;
   private final FrameUtility frameUtility;
@@ -102,7 +102,7 @@ public final class Harness implements TransmitListener, Closeable {
     NodeController controller = new NodeController(context, options, fans, cameras, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {
-      cameras.put(scenario.streams().get(index).name(), new CameraFeed(context, index));
+      cameras.put(scenario.streams().get(index).name(), new SimulatedCamera(context, index));
     }
     publications = new Publications(context, cameras);
     frameUtility = new FrameUtility(context, coverage, publications, fans);
@@ -148,7 +148,7 @@ public final class Harness implements TransmitListener, Closeable {
   public void flushHistory(long timeUs) {
     history.flushBefore(
         cameras.values().stream()
-            .mapToLong(CameraFeed::getProvisionalSinceUs)
+            .mapToLong(SimulatedCamera::getProvisionalSinceUs)
             .reduce(headMonitor.writeEventsBefore(timeUs), Math::min));
   }
 

@@ -366,7 +366,7 @@ final class HeadMonitor {
       if (vacancy != null) {
         sourceRatio =
             vacancy.getSourceRatio(
-                video.getBytesPerUs(trial.cluster, CameraFeed.ACTIVITY_TIMEOUT_US));
+                video.getBytesPerUs(trial.cluster, SimulatedCamera.ACTIVITY_TIMEOUT_US));
         referenceBytes =
             clocks.hasVideoToSend(trial.cluster) ? vacancy.bytesPerUs * UPDATE_INTERVAL_US : 0;
       }

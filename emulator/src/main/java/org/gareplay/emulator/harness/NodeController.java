@@ -28,7 +28,7 @@ final class NodeController {
   private static final long LEADER_POLL_INTERVAL_US = 100_000;
 
   private final RunContext context;
-  private final Map<String, CameraFeed> cameras;
+  private final Map<String, SimulatedCamera> cameras;
   private final Fans fans;
   private final HeadMonitor headMonitor;
   private final String ticketSecretHex;
@@ -44,7 +44,7 @@ final class NodeController {
       RunContext context,
       Harness.Options options,
       Fans fans,
-      Map<String, CameraFeed> cameras,
+      Map<String, SimulatedCamera> cameras,
       HeadMonitor headMonitor) {
     this.cameras = cameras;
     this.context = context;
@@ -139,7 +139,7 @@ final class NodeController {
     if (context.replicas.stream().noneMatch(replica -> replica.isStarted)
         && Stream.concat(context.edges.stream(), context.cameras.stream())
             .noneMatch(client -> client.isRunning() && context.canReachOrigin(client))) {
-      cameras.values().forEach(CameraFeed::onMatchTimeLost);
+      cameras.values().forEach(SimulatedCamera::onMatchTimeLost);
     }
   }
 

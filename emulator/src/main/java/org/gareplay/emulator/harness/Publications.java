@@ -32,7 +32,7 @@ final class Publications {
   record LiveSegment(String stream, int number, long publishedAtUs) {}
 
   private final RunContext context;
-  private final Map<String, CameraFeed> cameras;
+  private final Map<String, SimulatedCamera> cameras;
   private final StreamRanker ranker;
   private final Map<Integer, String> streamNames = new HashMap<>();
   private final Set<SegmentId> publishedSegments = new HashSet<>();
@@ -42,7 +42,7 @@ final class Publications {
   /** By clip name. They are hashed before time 0, because that would stall a real-time run. */
   private final Map<String, List<UploadedSegment>> uploadedSegments = new HashMap<>();
 
-  Publications(RunContext context, Map<String, CameraFeed> cameras) {
+  Publications(RunContext context, Map<String, SimulatedCamera> cameras) {
     this.context = context;
     this.cameras = cameras;
     ranker = new StreamRanker(context);
@@ -71,7 +71,7 @@ final class Publications {
       if (stream != null
           && manifest.segment().rendition() == 0
           && publishedSegments.add(manifest.segment())) {
-        CameraFeed camera = cameras.get(stream);
+        SimulatedCamera camera = cameras.get(stream);
         if (camera != null) {
           camera.onPublished(manifest.segment().number(), manifest.sha256().toString());
         }
@@ -147,7 +147,7 @@ final class Publications {
             .toList());
   }
 
-  private CameraFeed getCamera(ClipSettings.Source from) {
+  private SimulatedCamera getCamera(ClipSettings.Source from) {
     return Objects.requireNonNull(cameras.get(from.stream()));
   }
 

@@ -4,9 +4,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /** The live video that the cameras provide for the phones that watch them. */
-record WatchedVideo(ClusterCoverage coverage, Fans fans, Map<String, CameraFeed> cameras) {
+record WatchedVideo(ClusterCoverage coverage, Fans fans, Map<String, SimulatedCamera> cameras) {
   boolean hasVideoToReceive(PhoneState phone) {
-    CameraFeed camera = cameras.get(fans.getFan(phone.index).getOnlineStream());
+    SimulatedCamera camera = cameras.get(fans.getFan(phone.index).getOnlineStream());
     return camera != null && camera.isActive();
   }
 

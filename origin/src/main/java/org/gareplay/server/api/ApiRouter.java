@@ -235,7 +235,7 @@ public final class ApiRouter {
             });
   }
 
-  /** All that can block runs in a slot: the barrier, the handler and the write of the response. */
+  /** All that can block runs with a permit: the barrier, the handler and the write of the response. */
   private void handleRequest(
       Context context,
       String route,
@@ -247,7 +247,7 @@ public final class ApiRouter {
     context.attribute(ROUTE_ATTRIBUTE, route);
     int callerId = identifyCaller(context).phoneId();
     RequestPool pool = callerId == Clip.OPERATOR ? operatorRequests : fanPool;
-    pool.acquireSlot(context, callerId);
+    pool.acquirePermit(context, callerId);
     try {
       barrier.accept(context);
       Caller caller = authoriseCaller(context);
@@ -261,7 +261,7 @@ public final class ApiRouter {
       }
     } finally {
       replica.setCurrentActor(null);
-      pool.releaseSlot(callerId);
+      pool.releasePermit(callerId);
     }
   }
 

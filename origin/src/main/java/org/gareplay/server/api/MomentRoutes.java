@@ -120,7 +120,7 @@ public final class MomentRoutes {
     if (remainingMs <= SUBMISSION_LEAD_MS) {
       return;
     }
-    waitingRequests.acquireSlot(context, Clip.OPERATOR);
+    waitingRequests.acquirePermit(context, Clip.OPERATOR);
     try {
       // No Retry-After, because a client that repeated a request without "at" would cut a later
       // time.
@@ -130,7 +130,7 @@ public final class MomentRoutes {
                 + Timestamps.formatTime(command.atMs()));
       }
     } finally {
-      waitingRequests.releaseSlot(Clip.OPERATOR);
+      waitingRequests.releasePermit(Clip.OPERATOR);
     }
   }
 }

@@ -22,7 +22,7 @@ final class RequestPool {
   }
 
   /** Refuses the request with 503 if the pool is full or closed, or at the caller's limit. */
-  synchronized void acquireSlot(Context context, int callerId) {
+  synchronized void acquirePermit(Context context, int callerId) {
     if (closed || count == maxCount) {
       context.header("Retry-After", "1");
       throw new ServiceUnavailableResponse(
@@ -37,7 +37,7 @@ final class RequestPool {
     countsByCallerId.merge(callerId, 1, Integer::sum);
   }
 
-  synchronized void releaseSlot(int callerId) {
+  synchronized void releasePermit(int callerId) {
     count--;
     countsByCallerId.computeIfPresent(callerId, (id, held) -> held == 1 ? null : held - 1);
     notifyAll();

@@ -13,7 +13,7 @@ import org.gareplay.server.api.Requests;
 final class PieceReader {
   static final int MAX_PIECE_BYTES = 4 << 20;
 
-  /** A lost connection must free its ticket's transfer slot well before the feed times out. */
+  /** A lost connection must free its ticket's transfer permit well before the feed times out. */
   private static final long IDLE_TIMEOUT_MS = 4000;
 
   /** Reading and forwarding each copy a piece, so pieces can take a fifth of the heap. */

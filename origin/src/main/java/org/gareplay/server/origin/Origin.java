@@ -33,7 +33,7 @@ import org.gareplay.server.origin.replica.Replica;
 import org.gareplay.server.origin.service.CarriedAccessService;
 import org.gareplay.server.origin.service.CommandService;
 import org.gareplay.server.origin.service.FanCutService;
-import org.gareplay.server.origin.service.FeedService;
+import org.gareplay.server.origin.service.EdgeFeedService;
 import org.gareplay.server.origin.service.IngestService;
 import org.gareplay.server.origin.service.PublicationService;
 import org.gareplay.server.origin.state.AccountState;
@@ -73,7 +73,7 @@ public final class Origin {
   private final EntryWriter entries;
   private final DeadlineReplicator deadlines;
   private final PublicationService publications;
-  private final FeedService feed;
+  private final EdgeFeedService feed;
   private final ReadBarrier barrier;
   private final CommandService commands;
   private final CarriedAccessService carriedAccess;
@@ -118,7 +118,7 @@ public final class Origin {
     accessBackup = new AccessBackup(disk, carried.resetPhoneIds());
     entries = new EntryWriter(replica, time, peaks, accessBackup);
     deadlines = new DeadlineReplicator(replica, time, deadlineStore);
-    feed = new FeedService(replica, time, clients);
+    feed = new EdgeFeedService(replica, time, clients);
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, time, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);

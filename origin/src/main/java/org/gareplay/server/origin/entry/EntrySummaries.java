@@ -103,15 +103,15 @@ public final class EntrySummaries implements ReplicatedLog.SummaryCodec {
           .writeInt16(keyEpoch)
           .writeInt64(source.publisherId);
     }
-    SegmentSlot slot = segment.slot();
-    writeVarint(out, slot.previousNumber() - stream.number);
-    writeVarint(out, slot.number() - slot.previousNumber());
-    writeVarint(out, slot.epochMs() - stream.epochMs);
-    writeVarint(out, segment.durationMs() - slot.segmentMs());
+    CaptureInterval interval = segment.interval();
+    writeVarint(out, interval.previousNumber() - stream.number);
+    writeVarint(out, interval.number() - interval.previousNumber());
+    writeVarint(out, interval.epochMs() - stream.epochMs);
+    writeVarint(out, segment.durationMs() - interval.segmentMs());
     writeVarint(out, segment.capturedAtMs() - timeMs);
     stream.source = source;
-    stream.number = slot.number();
-    stream.epochMs = slot.epochMs();
+    stream.number = interval.number();
+    stream.epochMs = interval.epochMs();
   }
 
   @Override
@@ -150,7 +150,7 @@ public final class EntrySummaries implements ReplicatedLog.SummaryCodec {
     stream.epochMs += readVarint(in);
     return new SavedSegment(
         streamId,
-        new SegmentSlot(stream.number, previousNumber, stream.epochMs, segmentMs),
+        new CaptureInterval(stream.number, previousNumber, stream.epochMs, segmentMs),
         source.format,
         /* live= */ true,
         (flags & KEY_FRAME) != 0,

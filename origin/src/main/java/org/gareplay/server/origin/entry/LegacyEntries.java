@@ -58,7 +58,7 @@ final class LegacyEntries {
     SavedSegment segment =
         new SavedSegment(
             id.streamId(),
-            SegmentSlot.startSchedule(
+            CaptureInterval.startSchedule(
                 id.number(), id.number() - 1, capturedAtMs - segmentMs, segmentMs),
             StreamFormat.BASIC,
             /* live= */ deadlineMs != 0,

@@ -22,7 +22,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record SavedSegment(
     int streamId,
-    SegmentSlot slot,
+    CaptureInterval interval,
     StreamFormat format,
     boolean live,
     boolean keyFrame,
@@ -37,14 +37,14 @@ public record SavedSegment(
   public record Rendition(Sha256 sha256, Sha256 keySha256, List<GenerationInfo> generations) {}
 
   public SegmentId getId() {
-    return new SegmentId(streamId, slot.number());
+    return new SegmentId(streamId, interval.number());
   }
 
   public Manifest createManifest(int renditionIndex, long deadlineMs) {
     Rendition rendition = renditions.get(renditionIndex);
     return new Manifest(
         getId().withRendition(renditionIndex),
-        slot.previousNumber(),
+        interval.previousNumber(),
         keyFrame,
         durationMs,
         capturedAtMs,
@@ -78,7 +78,7 @@ public record SavedSegment(
     int previousNumber = in.readInt32("previous number", -1, id.number() - 1);
     return new SavedSegment(
         id.streamId(),
-        new SegmentSlot(id.number(), previousNumber, in.readInt64(), format.segmentMs()),
+        new CaptureInterval(id.number(), previousNumber, in.readInt64(), format.segmentMs()),
         format,
         in.readBoolean(),
         in.readBoolean(),
@@ -97,7 +97,7 @@ public record SavedSegment(
       rendition.keySha256.writeTo(rendition.sha256.writeTo(out));
       Manifest.writeGenerations(out, rendition.generations);
     }
-    out.writeInt32(slot.previousNumber()).writeInt64(slot.epochMs());
+    out.writeInt32(interval.previousNumber()).writeInt64(interval.epochMs());
     out.writeBoolean(live).writeBoolean(keyFrame).writeBoolean(last);
     encryption.writeTo(out.writeInt16(durationMs).writeInt64(capturedAtMs));
     out.writeInt64(publisherId).writeBoolean(timeEstimated);

@@ -22,7 +22,7 @@ import org.gareplay.server.origin.entry.CommandRequest;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.entry.RecordingChange;
-import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.plan.AccessPlanner;
 import org.gareplay.server.origin.plan.AccountPlanner;
 import org.gareplay.server.origin.plan.AuditNotes;
@@ -359,7 +359,7 @@ public final class CommandService {
     SegmentBuilder builder =
         new SegmentBuilder(
             command.first().streamId(),
-            new SegmentSlot(number, number - 1, 0, format.segmentMs()),
+            new CaptureInterval(number, number - 1, 0, format.segmentMs()),
             format,
             config.generationTargetBytes(),
             state.getAccess().getActiveKey(nowMs),

@@ -129,13 +129,13 @@ final class CommitScheduler {
   private boolean isOverdue(@Nullable CompleteSegment segment, long maxDelayUs) {
     return segment != null
         && getOverdueUs(segment)
-            > Math.max(maxDelayUs, 1000L * segment.result().segment().slot().segmentMs());
+            > Math.max(maxDelayUs, 1000L * segment.result().segment().interval().segmentMs());
   }
 
   /** Returns the time since the segment could have started to replicate. */
   private long getOverdueUs(CompleteSegment segment) {
     return Math.min(
         context.getNowUs() - segment.receivedAtUs(),
-        1000 * (time.getNowMs() - segment.result().segment().slot().getEndMs()));
+        1000 * (time.getNowMs() - segment.result().segment().interval().getEndMs()));
   }
 }

@@ -40,7 +40,7 @@ public final class IngestService {
   private final MatchTimeService time;
   private final ClientTransport clients;
   private final CommitScheduler scheduler;
-  private final FeedService feed;
+  private final EdgeFeedService feed;
   private final PublisherArbiter arbiter;
   private final AdmissionPolicy policy;
   private final StreamConfigurer configurer;
@@ -54,7 +54,7 @@ public final class IngestService {
       MatchTimeService time,
       ClientTransport clients,
       EntryWriter entries,
-      FeedService feed,
+      EdgeFeedService feed,
       CommandService commands,
       CommitReceipts receipts,
       boolean previousMatchRetired) {
@@ -256,7 +256,7 @@ public final class IngestService {
       builder =
           new SegmentBuilder(
               streamId,
-              numbering.chooseSlot(session, streamId, message),
+              numbering.chooseInterval(session, streamId, message),
               message.format(),
               config.generationTargetBytes(),
               state.getAccess().getActiveKey(nowMs),

@@ -16,7 +16,7 @@ import org.gareplay.protocol.record.Timeline;
 import org.gareplay.server.message.SegmentDeadline;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.SavedSegment;
-import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.replica.DeadlineReplicator;
 import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.replica.MatchTimeService;
@@ -47,7 +47,7 @@ public final class PublicationService {
   private final MatchTimeService time;
   private final EntryWriter entries;
   private final DeadlineReplicator deadlines;
-  private final FeedService feed;
+  private final EdgeFeedService feed;
 
   /** In log order, the committed changes that this leader has not published yet. */
   private final ArrayDeque<PendingChange> changes = new ArrayDeque<>();
@@ -73,7 +73,7 @@ public final class PublicationService {
       MatchTimeService time,
       EntryWriter entries,
       DeadlineReplicator deadlines,
-      FeedService feed,
+      EdgeFeedService feed,
       Consumer<SegmentId> segmentListener) {
     host = replica.host();
     log = replica.log();
@@ -237,16 +237,16 @@ public final class PublicationService {
 
   /** See {@link Timeline.Stream#backlogNumber}. */
   private int findBacklogNumber(SegmentIndex index, SavedSegment latest) {
-    SegmentSlot slot = latest.slot();
+    CaptureInterval interval = latest.interval();
     int delayMs = state.getDirectory().playoutDelayMs();
     int backlogNumber = Timeline.Stream.NO_BACKLOG;
-    for (int position = index.countBelow(slot.number()); position >= 0; position--) {
+    for (int position = index.countBelow(interval.number()); position >= 0; position--) {
       int number = index.getNumber(position);
       long deadlineMs = getDeadlineMs(latest.getId().withNumber(number));
       if (deadlineMs <= timelineMs) {
         break;
       }
-      long scheduledEndMs = slot.getEndMs() - (long) (slot.number() - number) * slot.segmentMs();
+      long scheduledEndMs = interval.getEndMs() - (long) (interval.number() - number) * interval.segmentMs();
       backlogNumber = deadlineMs - delayMs - scheduledEndMs > delayMs / 2 ? number : backlogNumber;
     }
     return backlogNumber;
@@ -258,17 +258,17 @@ public final class PublicationService {
       SegmentIndex index = state.getIndex(entry.streamId());
       SavedSegment latest = findListedSegment(entry.streamId());
       if (latest != null) {
-        SegmentSlot slot = latest.slot();
+        CaptureInterval interval = latest.interval();
         streams.add(
             new Timeline.Stream(
                 entry.streamId(),
-                slot.number(),
+                interval.number(),
                 latest.last(),
-                slot.epochMs(),
-                slot.segmentMs(),
+                interval.epochMs(),
+                interval.segmentMs(),
                 findBacklogNumber(index, latest),
                 index.listGaps().stream()
-                    .filter(gap -> gap.nextNumber() <= slot.number())
+                    .filter(gap -> gap.nextNumber() <= interval.number())
                     .toList()));
       }
     }

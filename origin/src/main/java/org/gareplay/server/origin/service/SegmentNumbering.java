@@ -2,7 +2,7 @@ package org.gareplay.server.origin.service;
 
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.entry.SavedSegment;
-import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.service.PublisherSession.CompleteSegment;
 import org.gareplay.server.origin.state.CaptureTime;
@@ -20,7 +20,7 @@ final class SegmentNumbering {
   }
 
   /** Numbers the segment that starts with {@code message}. */
-  SegmentSlot chooseSlot(PublisherSession session, int streamId, OriginMessage.Chunk message) {
+  CaptureInterval chooseInterval(PublisherSession session, int streamId, OriginMessage.Chunk message) {
     SegmentIndex index = state.getIndex(streamId);
     CompleteSegment newest = session.getNewestSegment();
     SavedSegment previous = newest == null ? index.getLatest() : newest.result().segment();
@@ -39,12 +39,12 @@ final class SegmentNumbering {
     long startMs =
         (timed ? Math.min(captured.endMs(), nowMs) : nowMs) - message.chunk().getDurationMs();
     if (previous == null) {
-      return SegmentSlot.startSchedule(0, -1, startMs, segmentMs);
+      return CaptureInterval.startSchedule(0, -1, startMs, segmentMs);
     }
     // A camera resumes with a key frame, so a delay within a group of pictures is only jitter.
     int toleranceMs = keyFrame ? 0 : state.getDirectory().playoutDelayMs() / 2;
-    SegmentSlot last = previous.slot();
-    SegmentSlot next = last.getNext(timed ? startMs : last.getEndMs(), toleranceMs, segmentMs);
+    CaptureInterval last = previous.interval();
+    CaptureInterval next = last.getNext(timed ? startMs : last.getEndMs(), toleranceMs, segmentMs);
     return state.getClockJumps().hasOutageEnd(last.getEndMs(), next.getEndMs())
         ? next.reserveSkippedNumbers(last)
         : next;

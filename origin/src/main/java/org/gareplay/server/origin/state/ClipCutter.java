@@ -46,12 +46,12 @@ public final class ClipCutter {
       throw new CommandException(Status.INVALID, request + ", expected 0 <= first <= last");
     }
     int firstIndex = index.countBelow(first);
-    int endIndex = last > latest.slot().number() ? 0 : index.countBelow(last + 1);
+    int endIndex = last > latest.interval().number() ? 0 : index.countBelow(last + 1);
     if (endIndex <= firstIndex) {
       throw new CommandException(
           Status.NOT_FOUND,
           "%s, but stream \"%s\" has no such segments; its latest is %d"
-              .formatted(request, stream.name(), latest.slot().number()));
+              .formatted(request, stream.name(), latest.interval().number()));
     }
     Selection selection = selectSegments(index.getStartMs(firstIndex), endIndex);
     if (selection.startMs > index.getStartMs(firstIndex)) {
@@ -100,7 +100,7 @@ public final class ClipCutter {
   }
 
   private int countUpTo(int number) {
-    return index.countBelow(Math.min(number, latest.slot().number()) + 1);
+    return index.countBelow(Math.min(number, latest.interval().number()) + 1);
   }
 
   /**

@@ -18,7 +18,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.origin.entry.SavedSegment;
-import org.gareplay.server.origin.entry.SegmentSlot;
+import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicatedLog;
 
@@ -86,7 +86,7 @@ public final class SegmentBuilder {
   }
 
   private final int streamId;
-  private final SegmentSlot slot;
+  private final CaptureInterval interval;
   private final StreamFormat format;
   private final Manifest.Encryption encryption;
   private final List<RenditionBuilder> renditions = new ArrayList<>();
@@ -97,17 +97,17 @@ public final class SegmentBuilder {
 
   public SegmentBuilder(
       int streamId,
-      SegmentSlot slot,
+      CaptureInterval interval,
       StreamFormat format,
       int generationTargetBytes,
       ContentKey key,
       RandomGenerator random) {
     encryption = new Manifest.Encryption(key.epoch(), random.nextLong() >> 16);
     this.streamId = streamId;
-    this.slot = slot;
+    this.interval = interval;
     this.format = format;
     for (int index = 0; index < format.getRenditionCount(); index++) {
-      SegmentId id = new SegmentId(streamId, slot.number(), index);
+      SegmentId id = new SegmentId(streamId, interval.number(), index);
       renditions.add(
           new RenditionBuilder(
               id, generationTargetBytes, new SegmentCipher(key, id, encryption.nonce())));
@@ -156,13 +156,13 @@ public final class SegmentBuilder {
     return new Result(
         new SavedSegment(
             streamId,
-            slot.alignToCompletion(nowMs, durationMs),
+            interval.alignToCompletion(nowMs, durationMs),
             format,
             live,
             keyFrame,
             last,
             durationMs,
-            Math.min(nowMs, captured.isKnown() ? captured.endMs() : slot.getEndMs()),
+            Math.min(nowMs, captured.isKnown() ? captured.endMs() : interval.getEndMs()),
             encryption,
             descriptions,
             publisherId,

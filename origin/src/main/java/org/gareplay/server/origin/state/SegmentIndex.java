@@ -38,7 +38,7 @@ public final class SegmentIndex {
   void addSegment(int logIndex, long token, SavedSegment segment) {
     int latestNumber = count == 0 ? -1 : numbers[count - 1];
     WireReader.checkRange(
-        "previous number", segment.slot().previousNumber(), latestNumber, latestNumber);
+        "previous number", segment.interval().previousNumber(), latestNumber, latestNumber);
     if (count == tokens.length) {
       numbers = Arrays.copyOf(numbers, 2 * count);
       logIndexes = Arrays.copyOf(logIndexes, 2 * count);
@@ -51,18 +51,18 @@ public final class SegmentIndex {
       formatsByFirstIndex.put(count, segment.format());
     }
     if (latest != null
-        && segment.slot().number() - latestNumber
-            > Timeline.MIN_GAP_MS / latest.slot().segmentMs()) {
+        && segment.interval().number() - latestNumber
+            > Timeline.MIN_GAP_MS / latest.interval().segmentMs()) {
       if (gaps.size() == Timeline.MAX_GAP_COUNT) {
         gaps.removeFirst();
       }
-      gaps.addLast(new Timeline.Gap(latestNumber, segment.slot().number()));
+      gaps.addLast(new Timeline.Gap(latestNumber, segment.interval().number()));
     }
     keyFrames.set(count, segment.keyFrame());
     endsMs[count] = getStartMs(count) + segment.durationMs();
     captureTimesMs[count] =
         Math.max(segment.capturedAtMs(), count == 0 ? 0 : captureTimesMs[count - 1] + 1);
-    numbers[count] = segment.slot().number();
+    numbers[count] = segment.interval().number();
     logIndexes[count] = logIndex;
     tokens[count++] = token;
     latest = segment;

@@ -10,15 +10,15 @@ import org.gareplay.protocol.record.Timeline;
  * <p>No segment is published before its interval ends, and none is captured long after. A phone
  * that hears nothing can therefore skip on schedule: it is never late, and never skips later video.
  */
-public record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) {
+public record CaptureInterval(int number, int previousNumber, long epochMs, int segmentMs) {
   /** The schedule runs this far ahead of the camera, so that jitter does not change it. */
   private static final int JITTER_ALLOWANCE_MS = 50;
 
-  /** Returns a slot whose interval starts just before {@code startMs}. */
-  public static SegmentSlot startSchedule(
+  /** Returns an interval that starts just before {@code startMs}. */
+  public static CaptureInterval startSchedule(
       int number, int previousNumber, long startMs, int segmentMs) {
     long epochMs = startMs - JITTER_ALLOWANCE_MS - (long) number * segmentMs;
-    return new SegmentSlot(number, previousNumber, epochMs, segmentMs);
+    return new CaptureInterval(number, previousNumber, epochMs, segmentMs);
   }
 
   public long getEndMs() {
@@ -26,10 +26,10 @@ public record SegmentSlot(int number, int previousNumber, long epochMs, int segm
   }
 
   /**
-   * Returns the slot of the next segment, whose capture started at {@code startMs}. It keeps the
+   * Returns the interval of the next segment, whose capture started at {@code startMs}. It keeps the
    * next number if it is less than {@code toleranceMs} late.
    */
-  public SegmentSlot getNext(long startMs, int toleranceMs, int nextSegmentMs) {
+  public CaptureInterval getNext(long startMs, int toleranceMs, int nextSegmentMs) {
     long latenessMs = startMs - getEndMs();
     long gapCount = latenessMs < toleranceMs ? 0 : latenessMs / segmentMs;
     if (nextSegmentMs > segmentMs) {
@@ -39,19 +39,19 @@ public record SegmentSlot(int number, int previousNumber, long epochMs, int segm
     boolean gapFits = hasRoomFor(gapCount);
     int nextNumber = number + 1 + (gapFits ? (int) gapCount : 0);
     return gapFits && nextSegmentMs == segmentMs
-        ? new SegmentSlot(nextNumber, number, epochMs, segmentMs)
+        ? new CaptureInterval(nextNumber, number, epochMs, segmentMs)
         : startSchedule(nextNumber, number, startMs, nextSegmentMs);
   }
 
   /**
    * Returns this interval under a number that no phone has skipped, however far its clock is ahead.
    *
-   * @param previous the slot whose schedule such a phone follows
+   * @param previous the interval whose schedule such a phone follows
    */
-  public SegmentSlot reserveSkippedNumbers(SegmentSlot previous) {
+  public CaptureInterval reserveSkippedNumbers(CaptureInterval previous) {
     int gapCount = Timeline.MAX_AGE_MS / previous.segmentMs;
     return hasRoomFor(gapCount)
-        ? new SegmentSlot(
+        ? new CaptureInterval(
             number + gapCount, previousNumber, epochMs - (long) gapCount * segmentMs, segmentMs)
         : this;
   }
@@ -65,7 +65,7 @@ public record SegmentSlot(int number, int previousNumber, long epochMs, int segm
    * Moves the schedule earlier if the segment is complete at {@code nowMs}, before its end. A
    * segment that a failing camera cuts short keeps its interval, on which phones may be relying.
    */
-  public SegmentSlot alignToCompletion(long nowMs, int durationMs) {
+  public CaptureInterval alignToCompletion(long nowMs, int durationMs) {
     boolean cutShort = durationMs < segmentMs - JITTER_ALLOWANCE_MS;
     return nowMs >= getEndMs() - (cutShort ? segmentMs : 0)
         ? this

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * ends the current segment early; the capture resumes with the next group of pictures on the
  * original schedule, which leaves a gap in the segment numbers.
  */
-final class CameraFeed {
+final class SimulatedCamera {
   /** For how long after a chunk that can reach the origin the heads have video to send. */
   static final long ACTIVITY_TIMEOUT_US = 500_000;
 
@@ -67,7 +67,7 @@ final class CameraFeed {
 
   private long lastPublicationUs;
 
-  CameraFeed(RunContext context, int streamIndex) throws IOException {
+  SimulatedCamera(RunContext context, int streamIndex) throws IOException {
     this.context = context;
     this.streamIndex = streamIndex;
     initialSettings = context.scenario.streams().get(streamIndex);

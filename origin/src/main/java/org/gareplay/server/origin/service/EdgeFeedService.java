@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the edges. They subscribe to every replica, so a new leader can push without waiting for
  * them to notice the failover. An edge's position is the log index of the last record that it has.
  */
-public final class FeedService {
+public final class EdgeFeedService {
   private static final long SUBSCRIPTION_TIMEOUT_US = 3_000_000;
 
   /** Short, because an edge that reaches the leader again receives records twice meanwhile. */
@@ -138,7 +138,7 @@ public final class FeedService {
 
   private int pushedKeyIndex;
 
-  public FeedService(Replica replica, MatchTimeService time, ClientTransport clients) {
+  public EdgeFeedService(Replica replica, MatchTimeService time, ClientTransport clients) {
     host = replica.host();
     context = replica.context();
     log = replica.log();
