@@ -60,7 +60,7 @@ public final class MomentRoutes {
     ClipRoutes.sendClip(replica, context, replica.executeCommand(command));
   }
 
-  private static Command.CutMoment createCommand(MomentRequest request, long nowMs)
+  static Command.CutMoment createCommand(MomentRequest request, long nowMs)
       throws IOException {
     String key =
         Objects.requireNonNullElseGet(request.idempotencyKey(), () -> UUID.randomUUID().toString());

@@ -15,6 +15,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.api.ApiRouter;
 import org.gareplay.server.api.ClipRoutes;
 import org.gareplay.server.api.MomentRoutes;
+import org.gareplay.server.api.MomentWarmUp;
 import org.gareplay.server.api.OperatorRoutes;
 import org.gareplay.server.api.SegmentReader;
 import org.gareplay.server.api.StreamRoutes;
@@ -68,6 +69,7 @@ public final class OriginServer implements AutoCloseable {
     addServerRoutes();
     new OriginMetrics(http.getRegistry(), replica).registerMeters();
     http.setHealthCheck(() -> replica.getStatus().problem() == null);
+    MomentWarmUp.encodeSample();
     http.start();
   }
 

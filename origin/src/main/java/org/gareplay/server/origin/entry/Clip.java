@@ -163,6 +163,12 @@ public record Clip(
     this(name, title, kind, state, phoneId, createdAtMs, content, false, Feed.NONE, null);
   }
 
+  /** Returns a published moment, whose content is its first angle. */
+  public static Clip createMoment(String name, String title, long createdAtMs, MomentCut moment) {
+    Content content = Content.fromAngle(moment.video().angles().get(0));
+    return new Clip(name, title, Kind.MOMENT, State.PUBLISHED, OPERATOR, createdAtMs, content, /* pinned= */ false, Feed.NONE, moment);
+  }
+
   /** Returns whether the clip has neither ended nor been withdrawn. */
   public boolean isOpen() {
     return state == State.PENDING || state == State.PUBLISHED;
@@ -202,6 +208,11 @@ public record Clip(
     return moment == null
         ? List.of(this)
         : moment.video().angles().stream().map(Content::fromAngle).map(this::withContent).toList();
+  }
+
+  /** Returns the record that phones get. */
+  public ClipEntry toEntry(long matchId, int sequence, int ordinal) {
+    return new ClipEntry(matchId, sequence, name, title, state == State.WITHDRAWN, content.durationMs, content.format, content.streamId, content.runs, content.inMs, content.outMs, getRank(), ordinal, moment == null ? null : moment.video());
   }
 
   public Clip withState(State newState) {

@@ -198,24 +198,7 @@ public final class ChangePlanner {
   }
 
   SignedRecord signClipEntry(Clip clip) {
-    Clip.Content content = clip.content();
-    MomentCut moment = clip.moment();
-    ClipEntry entry =
-        new ClipEntry(
-            state.getDirectory().matchId(),
-            catalogue.getLastSequence() + 1,
-            clip.name(),
-            clip.title(),
-            clip.state() == Clip.State.WITHDRAWN,
-            content.durationMs(),
-            content.format(),
-            content.streamId(),
-            content.runs(),
-            content.inMs(),
-            content.outMs(),
-            clip.getRank(),
-            catalogue.getOrdinal(clip.name()),
-            moment == null ? null : moment.video());
+    ClipEntry entry = clip.toEntry(state.getDirectory().matchId(), catalogue.getLastSequence() + 1, catalogue.getOrdinal(clip.name()));
     return state.getSigner().signRecord(entry, time.getNowMs());
   }
 }

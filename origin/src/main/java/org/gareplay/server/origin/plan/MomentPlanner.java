@@ -147,16 +147,10 @@ public final class MomentPlanner {
           Status.CONFLICT, "no camera has video at " + Instant.ofEpochMilli(command.atMs()));
     }
     Moment video = new Moment(command.beforeMs(), List.copyOf(angles));
-    return new Clip(
+    return Clip.createMoment(
         command.name(),
         command.title().isEmpty() ? createTitle() : command.title(),
-        Clip.Kind.MOMENT,
-        Clip.State.PUBLISHED,
-        Clip.OPERATOR,
         time.getWallClockMs(),
-        Clip.Content.fromAngle(angles.get(0)),
-        /* pinned= */ false,
-        Clip.Feed.NONE,
         new MomentCut(
             command.atMs(),
             command.requestHash(),
