@@ -225,6 +225,15 @@ class TimelineTest extends ShortSegmentFixture {
                         manifest.deadlineMs()
                             - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000)
                     .isLessThan(PLAYOUT_DELAY_MS + 100));
+    assertThat(cluster.acknowledged)
+        .hasSizeGreaterThan(100)
+        .allSatisfy(
+            manifest ->
+                assertThat(
+                        manifest.deadlineMs()
+                            - cluster.acknowledgementTimesUs.get(manifest.segment()) / 1000)
+                    .as("playout delay that is left at the acknowledgement")
+                    .isLessThan(PLAYOUT_DELAY_MS + 100));
   }
 
   /**

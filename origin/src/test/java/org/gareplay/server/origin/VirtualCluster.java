@@ -206,6 +206,7 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void onAcknowledged(Manifest manifest) {
+      acknowledgementTimesUs.putIfAbsent(manifest.segment(), nowUs);
       (id == PUBLISHER ? acknowledged : manifests).add(manifest);
     }
 
@@ -268,6 +269,7 @@ final class VirtualCluster implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final Map<SegmentId, Manifest> published = new LinkedHashMap<>();
   final List<Manifest> acknowledged = new ArrayList<>();
+  final Map<SegmentId, Long> acknowledgementTimesUs = new HashMap<>();
 
   /** Every timeline that a leader has sent directly to the edge, also over a cut link. */
   final List<Timeline> timelines = new ArrayList<>();

@@ -176,6 +176,11 @@ public final class EdgeFeedService {
     withheldIndex = logIndex;
   }
 
+  /** Returns whether the leader has committed the change at {@code logIndex}, but not pushed it. */
+  boolean isUnpublished(int logIndex) {
+    return logIndex >= withheldIndex;
+  }
+
   private int getPosition() {
     return Math.min(lastRecordIndex, withheldIndex - 1);
   }

@@ -71,7 +71,7 @@ public final class IngestService {
     policy = new AdmissionPolicy(state, time, previousMatchRetired);
     configurer = new StreamConfigurer(state, clients, commands);
     numbering = new SegmentNumbering(state, time);
-    acknowledger = new SegmentAcknowledger(state, clients, receipts);
+    acknowledger = new SegmentAcknowledger(state, clients, feed, receipts);
   }
 
   public void onLeadershipChanged() {

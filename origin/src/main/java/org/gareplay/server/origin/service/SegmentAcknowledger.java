@@ -14,11 +14,14 @@ import org.gareplay.server.origin.state.SegmentIndex;
 final class SegmentAcknowledger {
   private final MatchState state;
   private final ClientTransport clients;
+  private final EdgeFeedService feed;
   private final CommitReceipts receipts;
 
-  SegmentAcknowledger(MatchState state, ClientTransport clients, CommitReceipts receipts) {
+  SegmentAcknowledger(
+      MatchState state, ClientTransport clients, EdgeFeedService feed, CommitReceipts receipts) {
     this.state = state;
     this.clients = clients;
+    this.feed = feed;
     this.receipts = receipts;
   }
 
@@ -59,9 +62,12 @@ final class SegmentAcknowledger {
     }
   }
 
-  /** Returns false, and sends nothing, while another leader could still change the deadline. */
+  /**
+   * Returns false, and sends nothing, while another leader could still change the deadline, or the
+   * manifest is not published yet.
+   */
   private boolean acknowledgeSegment(Client client, long token, SegmentId segment) {
-    if (!state.hasKnownDeadline(segment)) {
+    if (!state.hasKnownDeadline(segment) || feed.isUnpublished(state.getLogIndex(segment))) {
       return false;
     }
     clients.sendMessage(
