@@ -235,7 +235,9 @@ public final class ApiRouter {
             });
   }
 
-  /** All that can block runs with a permit: the barrier, the handler and the write of the response. */
+  /**
+   * All that can block runs with a permit: the barrier, the handler and the write of the response.
+   */
   private void handleRequest(
       Context context,
       String route,

@@ -60,8 +60,7 @@ public final class MomentRoutes {
     ClipRoutes.sendClip(replica, context, replica.executeCommand(command));
   }
 
-  static Command.CutMoment createCommand(MomentRequest request, long nowMs)
-      throws IOException {
+  static Command.CutMoment createCommand(MomentRequest request, long nowMs) throws IOException {
     String key =
         Objects.requireNonNullElseGet(request.idempotencyKey(), () -> UUID.randomUUID().toString());
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {

@@ -73,6 +73,22 @@ public final class MomentWarmUp {
             List.of(new ClipRoutes.AngleView(0, STREAM, 0, durationMs, 0, durationMs, false)),
             List.of());
     return new ClipRoutes.ClipView(
-        clip.name(), clip.title(), null, "moment", "published", durationMs, 0, clip.segmentCount(), null, "official", 0, durationMs, false, false, false, null, moment);
+        clip.name(),
+        clip.title(),
+        null,
+        "moment",
+        "published",
+        durationMs,
+        0,
+        clip.segmentCount(),
+        null,
+        "official",
+        0,
+        durationMs,
+        false,
+        false,
+        false,
+        null,
+        moment);
   }
 }

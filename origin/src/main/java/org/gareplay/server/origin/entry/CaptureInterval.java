@@ -26,8 +26,8 @@ public record CaptureInterval(int number, int previousNumber, long epochMs, int 
   }
 
   /**
-   * Returns the interval of the next segment, whose capture started at {@code startMs}. It keeps the
-   * next number if it is less than {@code toleranceMs} late.
+   * Returns the interval of the next segment, whose capture started at {@code startMs}. It keeps
+   * the next number if it is less than {@code toleranceMs} late.
    */
   public CaptureInterval getNext(long startMs, int toleranceMs, int nextSegmentMs) {
     long latenessMs = startMs - getEndMs();

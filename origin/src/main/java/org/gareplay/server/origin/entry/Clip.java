@@ -166,7 +166,17 @@ public record Clip(
   /** Returns a published moment, whose content is its first angle. */
   public static Clip createMoment(String name, String title, long createdAtMs, MomentCut moment) {
     Content content = Content.fromAngle(moment.video().angles().get(0));
-    return new Clip(name, title, Kind.MOMENT, State.PUBLISHED, OPERATOR, createdAtMs, content, /* pinned= */ false, Feed.NONE, moment);
+    return new Clip(
+        name,
+        title,
+        Kind.MOMENT,
+        State.PUBLISHED,
+        OPERATOR,
+        createdAtMs,
+        content,
+        /* pinned= */ false,
+        Feed.NONE,
+        moment);
   }
 
   /** Returns whether the clip has neither ended nor been withdrawn. */
@@ -212,7 +222,21 @@ public record Clip(
 
   /** Returns the record that phones get. */
   public ClipEntry toEntry(long matchId, int sequence, int ordinal) {
-    return new ClipEntry(matchId, sequence, name, title, state == State.WITHDRAWN, content.durationMs, content.format, content.streamId, content.runs, content.inMs, content.outMs, getRank(), ordinal, moment == null ? null : moment.video());
+    return new ClipEntry(
+        matchId,
+        sequence,
+        name,
+        title,
+        state == State.WITHDRAWN,
+        content.durationMs,
+        content.format,
+        content.streamId,
+        content.runs,
+        content.inMs,
+        content.outMs,
+        getRank(),
+        ordinal,
+        moment == null ? null : moment.video());
   }
 
   public Clip withState(State newState) {

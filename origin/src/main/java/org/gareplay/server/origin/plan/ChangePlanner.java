@@ -10,7 +10,6 @@ import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult.Status;
-import org.gareplay.server.origin.entry.MomentCut;
 import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.state.Catalogue;
@@ -198,7 +197,11 @@ public final class ChangePlanner {
   }
 
   SignedRecord signClipEntry(Clip clip) {
-    ClipEntry entry = clip.toEntry(state.getDirectory().matchId(), catalogue.getLastSequence() + 1, catalogue.getOrdinal(clip.name()));
+    ClipEntry entry =
+        clip.toEntry(
+            state.getDirectory().matchId(),
+            catalogue.getLastSequence() + 1,
+            catalogue.getOrdinal(clip.name()));
     return state.getSigner().signRecord(entry, time.getNowMs());
   }
 }

@@ -14,9 +14,9 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.server.message.SegmentDeadline;
+import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.SavedSegment;
-import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.replica.DeadlineReplicator;
 import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.replica.MatchTimeService;
@@ -246,7 +246,8 @@ public final class PublicationService {
       if (deadlineMs <= timelineMs) {
         break;
       }
-      long scheduledEndMs = interval.getEndMs() - (long) (interval.number() - number) * interval.segmentMs();
+      long scheduledEndMs =
+          interval.getEndMs() - (long) (interval.number() - number) * interval.segmentMs();
       backlogNumber = deadlineMs - delayMs - scheduledEndMs > delayMs / 2 ? number : backlogNumber;
     }
     return backlogNumber;

@@ -1,8 +1,8 @@
 package org.gareplay.server.origin.service;
 
 import org.gareplay.server.message.OriginMessage;
-import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.origin.entry.CaptureInterval;
+import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.service.PublisherSession.CompleteSegment;
 import org.gareplay.server.origin.state.CaptureTime;
@@ -20,7 +20,8 @@ final class SegmentNumbering {
   }
 
   /** Numbers the segment that starts with {@code message}. */
-  CaptureInterval chooseInterval(PublisherSession session, int streamId, OriginMessage.Chunk message) {
+  CaptureInterval chooseInterval(
+      PublisherSession session, int streamId, OriginMessage.Chunk message) {
     SegmentIndex index = state.getIndex(streamId);
     CompleteSegment newest = session.getNewestSegment();
     SavedSegment previous = newest == null ? index.getLatest() : newest.result().segment();

@@ -17,8 +17,8 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
-import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.origin.entry.CaptureInterval;
+import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicatedLog;
 
