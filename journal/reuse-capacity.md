@@ -68,9 +68,9 @@ One run each on seed 21, with `--payload count`. "Before" is 98d618df. "After" i
 `goal-stadium.json` did not finish 30 s within the 530 s allowed: before reached 19 s, and after 27.5 s. It has no full-size figure.
 
 - **The bowl's capacity is too high for four cameras.** With strong heads it reached 6.7 Mbit/s, and a load of 6.4 missed segments from 17 s, before the goal. Two failures then left 4.3.
-  The wedge failed at the same load. A margin of 10 instead of 5 % would hold the load at 6.0, but delay match day's rise to 3.2 by about 2 s. It is not tried.
+  The wedge failed at the same load. A margin of 10 instead of 5 % would hold the load at 6.0, but delay match day's rise to 3.2 by about 2 s. It was not tried then; see [the headroom](bowl-headroom.md).
 - **The 20 MHz bowl starts more slowly.** Its weakest phones received about 0.20 of the frames until 10 s, and 0.25 at 17 s, when the capacity reached 3.36. The wedge, without the survey, had 0.26 from 4 s.
-  The survey's probes and handovers are the likely cause, and a shortened reuse distance is possible. It is not traced.
+  The survey's probes and handovers are the likely cause, and a shortened reuse distance is possible. It is [traced](bowl-headroom.md#the-start-at-20-mhz) now.
 
 ## Open
 

@@ -80,6 +80,7 @@ The losing variants are switches in commit 682eaae4, on the branch `window-varia
 - Asking later applies only while heads keep sending. After a silence many phones ask at once, and need the time to wait for a slot. This is reasoned, not measured.
 - A request names only its newest segment, so an edge that had just started never fetched the due one. It now fetches the earlier ones, and waits up to 100 ms for them.
 - `longClip` stalled on one of 75 phones. Its four radio requests had brought nothing, but frames for other phones kept the pushed segment on the air, so it never asked the edge. Two stalls now end that wait.
+- Pushes no longer end the deferral; see [the headroom](bowl-headroom.md).
 
 ## Open
 
