@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A fan's upload in pieces, through the API. */
-@Timeout(120)
+@Timeout(300)
 class FanUploadTest {
   private static final int PIECE_BYTES = AddPiece.MIN_UPLOAD_BYTES;
   private static final byte[] VIDEO =
@@ -202,8 +202,7 @@ class FanUploadTest {
   }
 
   private JsonNode approveUpload(String name) throws Exception {
-    String route = "POST clips/" + name + "/approve";
-    waitUntil(() -> origins.sendRequest(1, origins.adminToken, route).statusCode() == 200);
+    origins.approveUpload(1, name);
     JsonNode clip = origins.requestAsOperator(2, "GET clips/" + name);
     assertThat(clip.path("state").asText()).isEqualTo("published");
     return clip;

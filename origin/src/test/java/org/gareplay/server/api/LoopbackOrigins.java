@@ -195,6 +195,16 @@ final class LoopbackOrigins implements AutoCloseable {
     segments.deletePublishedSegments(spool);
   }
 
+  /** Repeats the approval after each 202: on a busy host, transcoding outlasts one request. */
+  void approveUpload(int id, String name) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response;
+    int attemptCount = 0;
+    do {
+      response = sendRequest(id, adminToken, "POST clips/" + name + "/approve");
+    } while (response.statusCode() == 202 && ++attemptCount < 10);
+    parseSuccess(response);
+  }
+
   static JsonNode parseSuccess(HttpResponse<byte[]> response) throws IOException {
     assertThat(response.statusCode())
         .as(new String(response.body(), StandardCharsets.UTF_8))

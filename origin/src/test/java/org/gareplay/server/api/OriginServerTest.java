@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -153,8 +154,21 @@ class OriginServerTest {
   void shouldLimitTheRateOfEachTicketWithoutCountingRefusedFiles() throws Exception {
     byte[] video = new Recording(RECORDING.format(), RECORDING.segments().subList(0, 1)).toMp4();
     assertThat(sendUploads(20, new byte[100], 9)).containsOnly(422);
-    assertThat(sendUploads(20, video, 4)).containsExactly(201, 201, 201, 429);
-    assertThat(sendUploads(21, new byte[0], 31)).endsWith(422, 429).containsOnlyOnce(429);
+    assertUploadLimit(20, video, 201, 3, Duration.ofMinutes(2));
+    assertUploadLimit(21, new byte[0], 422, 30, Duration.ofSeconds(10));
+  }
+
+  /** Uploads until a refusal. On a busy host, that takes long enough for the limit to refill. */
+  private static void assertUploadLimit(
+      int phoneId, byte[] file, int expectedStatusCode, int burstCount, Duration refillInterval)
+      throws Exception {
+    long startNs = System.nanoTime();
+    assertThat(sendUploads(phoneId, file, burstCount)).containsOnly(expectedStatusCode);
+    for (long extraCount = 1; sendUploads(phoneId, file, 1).get(0) != 429; extraCount++) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .as("time until %d uploads beyond the burst were admitted", extraCount)
+          .isGreaterThanOrEqualTo(refillInterval.multipliedBy(extraCount));
+    }
   }
 
   private static List<Integer> sendUploads(int phoneId, byte[] file, int count) throws Exception {
@@ -196,7 +210,7 @@ class OriginServerTest {
         .containsOnlyOnce("moov")
         .contains("moof");
 
-    origins.requestAsOperator(1, "POST " + path + "/approve");
+    origins.approveUpload(1, clip.path("name").asText());
     JsonNode approved = origins.requestJson(1, otherFan, "GET " + path, "");
     assertThat(approved.path("title").asText()).isEqualTo(title);
     assertThat(approved.has("phone_id")).isFalse();
