@@ -2,8 +2,11 @@ package org.gareplay.protocol.phone.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.PhoneConfig;
@@ -21,6 +24,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GenerationPackingTest {
   private static final long IDLE_US = 10_000_000;
+
+  /** The first three are shared objects. The others describe only the last seconds on the air. */
+  private static final String[] UNRESTORED_FIELDS = {
+    "segment",
+    "record",
+    "info",
+    "activatedAtUs",
+    "progressAtUs",
+    "proactiveAtUs",
+    "suppliedAtUs",
+    "heardAtUs",
+    "assessed",
+    "headFrameCount",
+    "memberFrameCount",
+    "proactiveFrameCount",
+    "recodedCount",
+    "windowSymbolCount",
+    "completeSpan",
+    "surplusCount"
+  };
 
   private final TestNetwork network = new TestNetwork();
   private final LocalTimer timer = new LocalTimer();
@@ -43,6 +66,47 @@ class GenerationPackingTest {
     assertThat(found.striped).isTrue();
     assertThat(found.firstSymbolAtUs).isEqualTo(7);
     assertThat(cache.listRecentGenerations(IDLE_US - SegmentCache.MAX_RECENT_AGE_US)).isEmpty();
+  }
+
+  /** Fails when a field is added to the state, until the packer restores it or it is listed. */
+  @Test
+  void shouldRestoreEveryFieldButThoseThatExpire() throws IllegalAccessException {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < source.contents().size(); index++) {
+      cache.storeContent(segment.generations.get(index), source.contents().get(index));
+    }
+    for (int round = 0; round < 50; round++) {
+      List<GenerationState> expected = cache.findSegment(segment.id).generations;
+      long seed = random.nextLong();
+      for (GenerationState generation : expected) {
+        randomizeFields(generation, new SplittableRandom(seed));
+        generation.complete = true;
+        generation.active = false;
+      }
+      advanceTime(IDLE_US);
+      assertThat(segment.packed).isTrue();
+
+      assertThat(cache.findSegment(segment.id).generations)
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields(UNRESTORED_FIELDS)
+          .isEqualTo(expected);
+    }
+  }
+
+  /** The segment has one flag for all its generations. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldNotTrustWrongContentBesideVerifiedContent(int wrongIndex) {
+    GenerationState wrong = segment.generations.get(wrongIndex);
+    GenerationState intact = segment.generations.get(1 - wrongIndex);
+    cache.storeContent(intact, source.contents().get(1 - wrongIndex));
+    cache.storeContent(wrong, new byte[wrong.info.length()]);
+    wrong.verified = false;
+    advanceTime(IDLE_US);
+    assertThat(segment.packed).isTrue();
+
+    assertThat(cache.loadContent(cache.findGeneration(wrong.info.id()))).isNull();
+    assertThat(cache.loadContent(cache.findGeneration(intact.info.id())))
+        .isEqualTo(source.contents().get(1 - wrongIndex));
   }
 
   @Test
@@ -149,5 +213,21 @@ class GenerationPackingTest {
         store,
         new ContentKeys(timer, 1),
         id -> false);
+  }
+
+  /** All times precede the timer's start, so the generation is idle. */
+  private static void randomizeFields(GenerationState target, SplittableRandom random)
+      throws IllegalAccessException {
+    for (Field field : GenerationState.class.getDeclaredFields()) {
+      if (Modifier.isFinal(field.getModifiers()) || !field.getType().isPrimitive()) {
+        continue;
+      }
+      field.setAccessible(true);
+      if (field.getType() == boolean.class) {
+        field.setBoolean(target, random.nextBoolean());
+      } else {
+        field.setInt(target, -random.nextInt(1, 1000));
+      }
+    }
   }
 }
