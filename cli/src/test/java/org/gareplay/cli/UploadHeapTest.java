@@ -13,7 +13,7 @@ class UploadHeapTest {
 
   /** Noise fills every rendition's bitrate, so the clip has about as many bytes as the heap. */
   @Test
-  @Timeout(300)
+  @Timeout(660) // Above the timeout of the upload itself, whose encoder runs at a low priority.
   void shouldStoreTheLongestUploadWithASmallHeap() throws Exception {
     TestDeployment deployment = new TestDeployment(directory);
     String encoder =

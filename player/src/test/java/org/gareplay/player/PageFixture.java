@@ -86,7 +86,8 @@ abstract class PageFixture {
       page.waitForCondition(() -> (Boolean) evaluateOnVideo(condition));
     } catch (TimeoutError e) {
       String state =
-          "JSON.stringify(video, ['currentTime', 'playbackRate', 'readyState', 'videoWidth', 'src'])";
+          "JSON.stringify(video, ['currentTime', 'playbackRate', 'readyState', 'videoWidth', 'src'])"
+              + " + ' after the events ' + window.events";
       throw new AssertionError("expected " + condition + ", but was " + evaluateOnVideo(state), e);
     }
   }
