@@ -29,12 +29,12 @@ final class SampleFilter {
   /** The fractional parts of its multiples cover [0, 1) evenly. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
-  /** One edge's equal part of its sector's top-up slots and bytes. */
+  /** One edge's equal part of its sector's top-up permits and bytes. */
   private static final class EdgeBudget {
     final TokenBucket bytes = new TokenBucket();
     final Set<Integer> downloaders = new HashSet<>();
     final Set<Integer> suppliers = new HashSet<>();
-    double slotCount;
+    double permitCount;
     double bytesPerSecond;
   }
 
@@ -42,8 +42,8 @@ final class SampleFilter {
   private final EdgeBudget[] edgeBudgets;
   private final double maxWeight;
 
-  /** A slot is held until a window after the phone has confirmed its download. */
-  private final long slotDurationUs;
+  /** A permit is held until a window after the phone has confirmed its download. */
+  private final long permitDurationUs;
 
   private final long[] stripeTimesUs;
   private final long[] topUpTimesUs;
@@ -52,7 +52,7 @@ final class SampleFilter {
     this.venue = venue;
     maxWeight =
         venue.clusters().stream().mapToDouble(Venue.Cluster::getMemberWeight).max().orElseThrow();
-    slotDurationUs =
+    permitDurationUs =
         DOWNLOADER_WINDOW_US
             + Math.round(1000 * (settings.delayMs().min() + settings.delayMs().max()));
     stripeTimesUs = new long[venue.phones().size()];
@@ -75,7 +75,7 @@ final class SampleFilter {
     // The messages of one top-up have the same time, and pass together.
     if (topUpTimesUs[phone] != nowUs) {
       if (!budget.bytes.isBelow(nowUs, budget.bytesPerSecond, BURST_SECONDS * budget.bytesPerSecond)
-          || !(isSupplier || takeSlots(nowUs, edgeId, phone))) {
+          || !(isSupplier || takePermits(nowUs, edgeId, phone))) {
         return false;
       }
       topUpTimesUs[phone] = nowUs;
@@ -97,7 +97,7 @@ final class SampleFilter {
         venue.clusters().stream().filter(cluster -> cluster.sector() == sector).count();
     int downloaderLimit = settings.getDownloaderLimit(venue.getSectorPhoneCount(sector));
     EdgeBudget budget = new EdgeBudget();
-    budget.slotCount =
+    budget.permitCount =
         DownloaderBudget.getOptionalLimit(
                 DownloaderShares.USABLE_DOWNLOADER_SHARE * downloaderLimit)
             / settings.edgesPerSector();
@@ -109,20 +109,20 @@ final class SampleFilter {
     return budget;
   }
 
-  private boolean takeSlots(long nowUs, int edgeId, int phone) {
+  private boolean takePermits(long nowUs, int edgeId, int phone) {
     EdgeBudget budget = edgeBudgets[edgeId];
     budget.suppliers.removeIf(other -> !isSupplier(nowUs, other));
     budget.downloaders.removeIf(
         other ->
             other == phone
                 || isSupplier(nowUs, other)
-                || nowUs - topUpTimesUs[other] >= slotDurationUs);
+                || nowUs - topUpTimesUs[other] >= permitDurationUs);
     double usedCount =
         budget.suppliers.size()
             + budget.downloaders.stream().mapToDouble(this::getMemberWeight).sum();
     // A member whose weight fits only in part is admitted for that part of the time.
-    double dither = (edgeId + nowUs / slotDurationUs) * GOLDEN_RATIO % 1;
-    return usedCount + dither * getMemberWeight(phone) < budget.slotCount
+    double dither = (edgeId + nowUs / permitDurationUs) * GOLDEN_RATIO % 1;
+    return usedCount + dither * getMemberWeight(phone) < budget.permitCount
         && budget.downloaders.add(phone);
   }
 

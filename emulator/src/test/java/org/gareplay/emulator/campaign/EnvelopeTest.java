@@ -32,7 +32,7 @@ class EnvelopeTest {
     assertThat(result.failures()).as(result.formatLine()).isEmpty();
   }
 
-  /** Small blocks with slow downlinks recover 18 s of video, at an edge that has few slots. */
+  /** Small blocks with slow downlinks recover 18 s of video, at an edge that has few permits. */
   @Test
   void sparseVenueRecoversInTime() throws IOException {
     SeedResult result = runSeed(90817);

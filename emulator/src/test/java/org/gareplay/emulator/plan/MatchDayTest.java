@@ -125,7 +125,7 @@ class MatchDayTest {
     Report report =
         Simulation.runSimulation(
             scenario, SimulationOptions.createDefault(directory.resolve("out"), 1), counter);
-    // The whole crowd has top-up slots for 22 of 285 members, and a sampled member represents 19.
+    // The whole crowd has top-up permits for 22 of 285 members, and a sampled member represents 19.
     // Without the sample filter, all 15 members get top-ups at once.
     assertThat(counter.countPeakMembers()).isBetween(1, 4);
     return report;

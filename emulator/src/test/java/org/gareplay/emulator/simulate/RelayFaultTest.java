@@ -81,7 +81,7 @@ class RelayFaultTest extends SimulationFixture {
 
   /** Live video and the backlog need nine tenths of what three downlinks carry in 30 s. */
   @Test
-  void slowDownlinksWithThreeSlots_recoverWithin30s() throws IOException {
+  void slowDownlinksWithThreePermits_recoverWithin30s() throws IOException {
     runScenario(
         readScenario(
             "cluster",
@@ -96,7 +96,7 @@ class RelayFaultTest extends SimulationFixture {
 
   /** About half of all seeds lose motion, so the first of these that does ends the test. */
   @Test
-  @ExpectedToFail("Recovery takes the slots and the airtime that serve unreached phones live")
+  @ExpectedToFail("Recovery takes the permits and the airtime that serve unreached phones live")
   void recoveryBeyondTheHeadsReach_keepsLiveVideo() throws IOException {
     for (int seed = 1; seed <= 8; seed++) {
       Report report =
@@ -118,7 +118,7 @@ class RelayFaultTest extends SimulationFixture {
   }
 
   @Test
-  void recoveryWithoutASpareSlot_addsAndDropsNoHead() throws IOException {
+  void recoveryWithoutASparePermit_addsAndDropsNoHead() throws IOException {
     Report report =
         runScenario(
             readScenario(

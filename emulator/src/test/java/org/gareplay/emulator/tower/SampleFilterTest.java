@@ -28,8 +28,8 @@ class SampleFilterTest {
           new TowerSettings(1, 1, 100, 200, Range.of(0), OutageSettings.NONE), createVenue());
 
   @Test
-  void members_getTheirShareOfTheSlotsThatHeadsLeave() {
-    // Of 200 slots, 125 may be in use when a top-up begins, and the heads hold 50.
+  void members_getTheirShareOfThePermitsThatHeadsLeave() {
+    // Of 200 permits, 125 may be in use when a top-up begins, and the heads hold 50.
     assertThat(measureTopUpsPerSecond(100)).isCloseTo(75 / MEMBER_WEIGHT, withinPercentage(3));
   }
 

@@ -45,7 +45,7 @@ public record EdgeStatus(
    * The newest segment of a stream.
    *
    * @param ageMs time since its publication
-   * @param last whether the camera closed its feed with it
+   * @param last whether the camera ended its stream with it
    */
   public record LatestSegment(long ageMs, int durationMs, boolean last) {}
 

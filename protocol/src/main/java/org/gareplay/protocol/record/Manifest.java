@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     segment {@code previousNumber} has played whole in the same rendition
  * @param capturedAtMs end of capture
  * @param deadlineMs the playout deadline, or 0 for a segment of an uploaded clip
- * @param last whether the feed ended with this segment; a restarted camera may continue it
+ * @param last whether the stream ended with this segment; a restarted camera may continue it
  * @param sha256 hash of the played bytes of the whole segment
  * @param keySha256 hash of the played bytes of the key layer
  */

@@ -50,7 +50,7 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams, in
    * stream's format, or moves earlier when a segment is ready before its interval ends.
    *
    * @param latestNumber the latest published segment
-   * @param ended whether the feed ended with that segment; a restarted camera may continue it
+   * @param ended whether the stream ended with that segment; a restarted camera may continue it
    * @param backlogNumber the first segment before its deadline that was published over half a
    *     playout delay behind the schedule, or {@link #NO_BACKLOG}
    * @param gaps the newest ranges of unused numbers that stand for {@link #MIN_GAP_MS} or more

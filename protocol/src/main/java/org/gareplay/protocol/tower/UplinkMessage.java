@@ -615,8 +615,8 @@ public sealed interface UplinkMessage {
    * @param ownDeficits what each lacks by itself, for an edge that cannot send all of {@code
    *     deficits}
    * @param early whether it only shortens the wait, so that a later request would still be in time
-   * @param forClip whether a camera's saved segment is for a cut, and so has no claim to the slots
-   *     and bytes of recovery
+   * @param forClip whether a camera's saved segment is for a cut, and so has no claim to the
+   *     permits and bytes of recovery
    */
   record SymbolRequest(
       SegmentId segment,

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /**
  * A numbered seat. Its phone identifiers depend on nothing else, so a seat gets the same ticket
- * from every list. Only seats in rows of several letters can share them; see {@link #SLOT_COUNT}.
+ * from every list. Only seats in rows of several letters can share them; see {@link
+ * #LONG_ROW_ID_COUNT}.
  *
  * @param row an index into 0 to 199, A to Z, AA to ZZ, the other pairs of letters, and AAA to ZZZ
  */
@@ -20,14 +21,15 @@ public record Seat(int block, int row, int number) {
   private static final int SHORT_ROW_COUNT = NUMBERED_ROW_COUNT + 26;
   private static final List<String> LETTERED_ROWS = listLetteredRows();
   private static final int LONG_ROW_COUNT = LETTERED_ROWS.size() - 26;
-  private static final int FIRST_SLOT = SHORT_ROW_COUNT * VenueMap.MAX_BLOCK_COUNT;
+  private static final int FIRST_LONG_ROW_ID = SHORT_ROW_COUNT * VenueMap.MAX_BLOCK_COUNT;
 
   /**
    * The rows' worth of identifiers that remain below {@link Ticket#FIRST_MATCH_TICKET_ID}. Rows of
    * several letters wrap around in them. They all differ in up to 105 blocks, and AA to AZ and BB
    * to ZZ do in up to 1,376.
    */
-  private static final int SLOT_COUNT = Ticket.FIRST_MATCH_TICKET_ID / SEATS_PER_ROW - FIRST_SLOT;
+  private static final int LONG_ROW_ID_COUNT =
+      Ticket.FIRST_MATCH_TICKET_ID / SEATS_PER_ROW - FIRST_LONG_ROW_ID;
 
   private static final Pattern INTEGER = Pattern.compile("[0-9]{1,9}");
 
@@ -81,11 +83,12 @@ public record Seat(int block, int row, int number) {
   }
 
   public int getSeasonPhoneId() {
-    int slot =
+    int rowId =
         row < SHORT_ROW_COUNT
             ? row * VenueMap.MAX_BLOCK_COUNT + block
-            : FIRST_SLOT + (block * LONG_ROW_COUNT + row - SHORT_ROW_COUNT) % SLOT_COUNT;
-    return slot * SEATS_PER_ROW + number;
+            : FIRST_LONG_ROW_ID
+                + (block * LONG_ROW_COUNT + row - SHORT_ROW_COUNT) % LONG_ROW_ID_COUNT;
+    return rowId * SEATS_PER_ROW + number;
   }
 
   public int getMatchPhoneId() {

@@ -101,7 +101,7 @@ class EnrolmentTest {
   }
 
   @Test
-  void shouldKeepFetchSlotsForVideoThatExists() {
+  void shouldKeepFetchPermitsForVideoThatExists() {
     TestPhone phone = network.enrolMembers(1).get(0);
     network.origin.publishClip("goal", network.origin.uploadSegments(1));
     for (int number = 100; number >= 0; number--) {

@@ -51,7 +51,7 @@ class FirstHeadTest {
   }
 
   @Test
-  void shouldKeepOnlySlotFromDirectDownloadsUntilFirstHeadIsAppointed() {
+  void shouldKeepOnlyPermitFromDirectDownloadsUntilFirstHeadIsAppointed() {
     edge.setCapacity(TestNetwork.RADIO, 100, 2);
     network.origin.format = new StreamFormat(200, 200, List.of(4000));
     network.origin.publishDirectory(false);

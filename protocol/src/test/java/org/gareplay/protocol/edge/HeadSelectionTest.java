@@ -196,7 +196,7 @@ class HeadSelectionTest {
   }
 
   @Test
-  void shouldNotSpendLastDownloaderSlotsOnDeadStandbys() {
+  void shouldNotSpendLastDownloaderPermitsOnDeadStandbys() {
     edge.setCapacity(TestNetwork.RADIO, 100, 3 * HEAD_COUNT);
     network.runFor(SECOND_US);
     List<TestPhone> standbys = listStandbys();
@@ -256,7 +256,7 @@ class HeadSelectionTest {
   }
 
   @Test
-  void shouldRotateOnlyWhileSlotsForFailuresRemain() {
+  void shouldRotateOnlyWhilePermitsForFailuresRemain() {
     listMembers().forEach(phone -> phone.batteryLevel = 1);
     network.runFor(15 * SECOND_US);
     edge.setCapacity(TestNetwork.RADIO, 100, 14);

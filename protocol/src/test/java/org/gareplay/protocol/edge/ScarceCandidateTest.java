@@ -10,7 +10,7 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.junit.jupiter.api.Test;
 
-/** Failover when downloader slots, charged batteries or working radios are scarce. */
+/** Failover when downloader permits, charged batteries or working radios are scarce. */
 class ScarceCandidateTest {
   private final TestNetwork network = new TestNetwork();
   private final TestEdge edge = network.edges.get(0);
@@ -36,7 +36,7 @@ class ScarceCandidateTest {
   }
 
   @Test
-  void shouldRelayOverheardVideoUntilDownloaderSlotIsFree() {
+  void shouldRelayOverheardVideoUntilDownloaderPermitIsFree() {
     startStream(11);
     edge.setCapacity(TestNetwork.RADIO, 100, 14);
     network.startLiveSegment();

@@ -75,7 +75,7 @@ class TowerBudgetTest {
   }
 
   @Test
-  void shouldAdmitRecoveryWhileLiveDownloadsCompeteForSlots() {
+  void shouldAdmitRecoveryWhileLiveDownloadsCompeteForPermits() {
     edge.setCapacity(TestNetwork.RADIO, 100, 8);
     network.origin.format = new StreamFormat(200, 200, List.of(4000));
     network.origin.publishDirectory(false);
@@ -108,9 +108,9 @@ class TowerBudgetTest {
   }
 
   @Test
-  void shouldServeOnlyHeadsWhileNoOptionalSlotIsFree() {
+  void shouldServeOnlyHeadsWhileNoOptionalPermitIsFree() {
     network.radioLossShare = 0;
-    // Of 2.25 usable slots the head holds one, and a second would reach into the reserved sixth.
+    // Of 2.25 usable permits the head holds one, and a second would reach into the reserved sixth.
     edge.setCapacity(TestNetwork.RADIO, 100, 3);
     TestPhone member = network.addMember();
     network.enrolViewers(6);

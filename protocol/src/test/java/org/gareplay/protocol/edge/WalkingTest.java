@@ -140,7 +140,7 @@ class WalkingTest {
   }
 
   @Test
-  void shouldLeaveDownloaderSlotsToPhonesThatDownloadAtAnotherSectorsEdge() {
+  void shouldLeaveDownloaderPermitsToPhonesThatDownloadAtAnotherSectorsEdge() {
     assumeTrue(network.edges.size() == 2, "requires two sectors");
     List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
     walkers.forEach(phone -> reportDownlink(phone, 2500));
@@ -152,7 +152,7 @@ class WalkingTest {
     streamSegments(6);
 
     assertThat(listSuppliers(walkers)).hasSize(3).allMatch(phone -> phone.getStatus().block() == 1);
-    assertThat(network.edges.get(0).listHeadIds()).as("half of 12.75 - 3 slots").hasSize(4);
+    assertThat(network.edges.get(0).listHeadIds()).as("half of 12.75 - 3 permits").hasSize(4);
   }
 
   @Test

@@ -16,17 +16,17 @@ class SeatTest {
   @ParameterizedTest
   @CsvSource({"105, ZZZ", "1376, AZ", "4096, Z"})
   void shouldGiveEachRowOfEachBlockItsOwnIdentifiers(int blockCount, String lastRow) {
-    BitSet slots = new BitSet();
+    BitSet rowIds = new BitSet();
     int rowCount = Seat.parseRow(lastRow) + 1;
     for (int row = 0; row < rowCount; row++) {
       assertThat(Seat.parseRow(new Seat(0, row, 0).formatRow())).isEqualTo(row);
       for (int block = 0; block < blockCount; block++) {
-        slots.set(new Seat(block, row, 999).getSeasonPhoneId() / Seat.SEATS_PER_ROW);
+        rowIds.set(new Seat(block, row, 999).getSeasonPhoneId() / Seat.SEATS_PER_ROW);
       }
     }
 
-    assertThat(slots.cardinality()).isEqualTo(blockCount * rowCount);
-    assertThat(slots.length())
+    assertThat(rowIds.cardinality()).isEqualTo(blockCount * rowCount);
+    assertThat(rowIds.length())
         .isLessThanOrEqualTo(Ticket.FIRST_MATCH_TICKET_ID / Seat.SEATS_PER_ROW);
   }
 }

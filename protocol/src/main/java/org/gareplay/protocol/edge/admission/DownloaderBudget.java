@@ -9,7 +9,7 @@ import org.gareplay.protocol.time.Times;
 
 /**
  * Keeps the number of phones that download video within this edge's share of the sector's limit. A
- * phone holds a slot from its first video until the carrier has stopped counting it.
+ * phone holds a permit from its first video until the carrier has stopped counting it.
  */
 public final class DownloaderBudget {
   /** The carrier counts the phones that received video within this time. */
@@ -24,7 +24,7 @@ public final class DownloaderBudget {
   /** A longer round trip is a queue, which the next download may not meet. */
   private static final long MAX_CREDIT_US = 400_000;
 
-  /** The reasons to download, from the one that may fill the most slots. */
+  /** The reasons to download, from the one that may fill the most permits. */
   public enum Priority {
     /**
      * For a cluster without other supply. After an outage, unconfirmed downloads can fill the
@@ -50,14 +50,14 @@ public final class DownloaderBudget {
     /** A direct download, or the successor in a planned handover. */
     OPTIONAL,
 
-    /** Leaves a third of the free slots, because a live top-up cannot wait for one. */
+    /** Leaves a third of the free permits, because a live top-up cannot wait for one. */
     CLIP,
 
     /** An early top-up, which leaves half of them. */
     EARLY
   }
 
-  private static final class Slot {
+  private static final class Permit {
     /** The continuous downloads in progress: a phone can be a supplier and a head at once. */
     int referenceCount;
 
@@ -69,11 +69,11 @@ public final class DownloaderBudget {
     /** For a silent phone, when it must have answered if it is alive and the tower works. */
     long answerDueUs = Times.FOREVER_US;
 
-    /** Whether it was the slot of a head that has failed. */
+    /** Whether it was the permit of a head that has failed. */
     boolean failed;
   }
 
-  private final Map<Integer, Slot> slotsByPhoneId = new HashMap<>();
+  private final Map<Integer, Permit> permitsByPhoneId = new HashMap<>();
 
   /** The shortest time from a message to its confirmation, by any phone. */
   private long minRoundTripUs = MAX_CREDIT_US;
@@ -94,16 +94,16 @@ public final class DownloaderBudget {
   }
 
   public void expireDownloaders(long nowUs) {
-    slotsByPhoneId
+    permitsByPhoneId
         .values()
         .removeIf(
-            slot ->
-                slot.expiresAtUs <= nowUs
-                    || (slot.answerDueUs <= nowUs && responsiveAtUs >= slot.endedAtUs));
+            permit ->
+                permit.expiresAtUs <= nowUs
+                    || (permit.answerDueUs <= nowUs && responsiveAtUs >= permit.endedAtUs));
   }
 
-  public boolean holdsSlot(int phoneId) {
-    return slotsByPhoneId.containsKey(phoneId);
+  public boolean holdsPermit(int phoneId) {
+    return permitsByPhoneId.containsKey(phoneId);
   }
 
   /** Sets the limit that applies once all clusters have settled at this edge. */
@@ -117,17 +117,17 @@ public final class DownloaderBudget {
   }
 
   /**
-   * Like {@link #canAdmit(int, Priority)}, but leaves {@code awaitedCount} optional slots to
+   * Like {@link #canAdmit(int, Priority)}, but leaves {@code awaitedCount} optional permits to
    * others.
    */
   boolean canAdmit(int phoneId, Priority priority, double awaitedCount) {
-    boolean held = holdsSlot(phoneId);
-    // A relay keeps its slot. A direct download pauses while the slots in use exceed its limit.
+    boolean held = holdsPermit(phoneId);
+    // A relay keeps its permit. A direct download pauses while the permits in use exceed its limit.
     return (held && priority.compareTo(Priority.RELAY) <= 0)
-        || slotsByPhoneId.size() + (held ? 0 : 1) <= getSlotLimit(priority, awaitedCount);
+        || permitsByPhoneId.size() + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount);
   }
 
-  private double getSlotLimit(Priority priority, double awaitedCount) {
+  private double getPermitLimit(Priority priority, double awaitedCount) {
     double urgentCount = limit - settledLimit * RESERVED_SHARE / 2;
     double optionalCount = getOptionalLimit(settledLimit) - awaitedCount;
     return switch (priority) {
@@ -138,8 +138,8 @@ public final class DownloaderBudget {
           Math.max(leaveFirstHeads(getOptionalLimit(limit)), getReplacementLimit(RESERVED_SHARE));
       case RELAY, OVERDUE -> leaveFirstHeads(urgentCount);
       case OPTIONAL -> leaveFirstHeads(optionalCount);
-      case CLIP -> leaveFirstHeads(optionalCount - Math.floorDiv(countBurstSlots(), 2));
-      case EARLY -> leaveFirstHeads(optionalCount - countBurstSlots());
+      case CLIP -> leaveFirstHeads(optionalCount - Math.floorDiv(countBurstPermits(), 2));
+      case EARLY -> leaveFirstHeads(optionalCount - countBurstPermits());
     };
   }
 
@@ -149,43 +149,47 @@ public final class DownloaderBudget {
    */
   private double getReplacementLimit(double reservedShare) {
     long abandonedCount =
-        slotsByPhoneId.values().stream()
-            .filter(slot -> slot.failed || slot.answerDueUs != Times.FOREVER_US)
+        permitsByPhoneId.values().stream()
+            .filter(permit -> permit.failed || permit.answerDueUs != Times.FOREVER_US)
             .count();
     return abandonedCount == 0
         ? 0
         : Math.min(limit + abandonedCount, totalLimit * (1 - reservedShare));
   }
 
-  private double leaveFirstHeads(double slotCount) {
+  private double leaveFirstHeads(double permitCount) {
     return unsuppliedClusterCount == 0
-        ? slotCount
-        : Math.min(slotCount, totalLimit - unsuppliedClusterCount);
+        ? permitCount
+        : Math.min(permitCount, totalLimit - unsuppliedClusterCount);
   }
 
-  /** Sets how many clusters wait for the slot of a first head. Other downloads leave those free. */
+  /**
+   * Sets how many clusters wait for the permit of a first head. Other downloads leave those free.
+   */
   public void setUnsuppliedClusterCount(int unsuppliedClusterCount) {
     this.unsuppliedClusterCount = unsuppliedClusterCount;
   }
 
   /**
-   * Returns how many of {@code slotCount} slots may be in use when a download that can wait begins.
+   * Returns how many of {@code permitCount} permits may be in use when a download that can wait
+   * begins.
    */
-  public static double getOptionalLimit(double slotCount) {
-    return slotCount * (1 - RESERVED_SHARE);
+  public static double getOptionalLimit(double permitCount) {
+    return permitCount * (1 - RESERVED_SHARE);
   }
 
   /**
-   * Returns how many further continuous downloads leave one optional slot for direct downloads,
+   * Returns how many further continuous downloads leave one optional permit for direct downloads,
    * which would otherwise starve. The count is negative if there are too many already.
    */
-  int countFreeContinuousSlots() {
-    return (int) getOptionalLimit(totalLimit) - 1 - (slotsByPhoneId.size() - countBurstSlots());
+  int countFreeContinuousPermits() {
+    return (int) getOptionalLimit(totalLimit) - 1 - (permitsByPhoneId.size() - countBurstPermits());
   }
 
-  /** Returns how many slots are held for video that has already been queued. */
-  int countBurstSlots() {
-    return (int) slotsByPhoneId.values().stream().filter(slot -> slot.referenceCount == 0).count();
+  /** Returns how many permits are held for video that has already been queued. */
+  int countBurstPermits() {
+    return (int)
+        permitsByPhoneId.values().stream().filter(permit -> permit.referenceCount == 0).count();
   }
 
   /** Sets whether a phone that relays nothing is asking for missed segments. */
@@ -197,44 +201,44 @@ public final class DownloaderBudget {
     return recoveryPending;
   }
 
-  /** Returns how many of {@code phoneIds} lack a slot, as far as half of the limit holds them. */
-  double countAwaitedSlots(Set<Integer> phoneIds) {
-    long heldCount = phoneIds.stream().filter(slotsByPhoneId::containsKey).count();
+  /** Returns how many of {@code phoneIds} lack a permit, as far as half of the limit holds them. */
+  double countAwaitedPermits(Set<Integer> phoneIds) {
+    long heldCount = phoneIds.stream().filter(permitsByPhoneId::containsKey).count();
     return Math.max(0, Math.min(phoneIds.size(), settledLimit / 2) - heldCount);
   }
 
   /** Returns whether the phone is between {@link #beginDownload} and {@link #endDownload}. */
   public boolean isDownloading(int phoneId) {
-    Slot slot = slotsByPhoneId.get(phoneId);
-    return slot != null && slot.referenceCount > 0;
+    Permit permit = permitsByPhoneId.get(phoneId);
+    return permit != null && permit.referenceCount > 0;
   }
 
   /** Counts the phone until the matching {@link #endDownload}. */
   public void beginDownload(int phoneId) {
     if (!isDownloading(phoneId)) {
-      slotsByPhoneId.put(phoneId, new Slot());
+      permitsByPhoneId.put(phoneId, new Permit());
     }
-    getSlot(phoneId).referenceCount++;
+    getPermit(phoneId).referenceCount++;
   }
 
-  private Slot getSlot(int phoneId) {
-    return Objects.requireNonNull(slotsByPhoneId.get(phoneId));
+  private Permit getPermit(int phoneId) {
+    return Objects.requireNonNull(permitsByPhoneId.get(phoneId));
   }
 
   /** Records that the last video of a continuous download has been queued. */
   public void endDownload(long nowUs, int phoneId) {
     assert isDownloading(phoneId) : "phone " + phoneId + " has no continuous download";
-    getSlot(phoneId).referenceCount--;
+    getPermit(phoneId).referenceCount--;
     recordBurst(nowUs, phoneId);
   }
 
   /** Counts the phone at least until it has confirmed the video that is queued now. */
   void recordBurst(long nowUs, int phoneId) {
     if (!isDownloading(phoneId)) {
-      Slot slot = new Slot();
-      slot.endedAtUs = nowUs;
-      slot.expiresAtUs = nowUs + TRANSFER_TIMEOUT_US + WINDOW_US;
-      slotsByPhoneId.put(phoneId, slot);
+      Permit permit = new Permit();
+      permit.endedAtUs = nowUs;
+      permit.expiresAtUs = nowUs + TRANSFER_TIMEOUT_US + WINDOW_US;
+      permitsByPhoneId.put(phoneId, permit);
     }
   }
 
@@ -246,17 +250,17 @@ public final class DownloaderBudget {
    * @param queueUs how long its messages may wait in the tower
    */
   public void abandonDownload(long nowUs, int phoneId, long queueUs) {
-    getSlot(phoneId).answerDueUs = nowUs + WINDOW_US + queueUs;
+    getPermit(phoneId).answerDueUs = nowUs + WINDOW_US + queueUs;
   }
 
   /** Notes that the ended download of {@code phoneId} was that of a head which has failed. */
   public void markFailed(int phoneId) {
-    getSlot(phoneId).failed = !isDownloading(phoneId);
+    getPermit(phoneId).failed = !isDownloading(phoneId);
   }
 
-  /** Frees the slot of a head that continues at another edge, which counts it from now on. */
+  /** Frees the permit of a head that continues at another edge, which counts it from now on. */
   public void transferDownload(int phoneId) {
-    slotsByPhoneId.remove(phoneId);
+    permitsByPhoneId.remove(phoneId);
   }
 
   /**
@@ -270,15 +274,15 @@ public final class DownloaderBudget {
       responsiveAtUs = Math.max(responsiveAtUs, confirmedAtUs);
     }
     minRoundTripUs = Math.min(minRoundTripUs, nowUs - confirmedAtUs);
-    Slot slot = slotsByPhoneId.get(phoneId);
-    if (slot == null || slot.endedAtUs == Times.FOREVER_US) {
+    Permit permit = permitsByPhoneId.get(phoneId);
+    if (permit == null || permit.endedAtUs == Times.FOREVER_US) {
       return false;
     }
-    boolean pending = confirmedAtUs < slot.endedAtUs;
-    slot.endedAtUs = pending ? slot.endedAtUs : Times.FOREVER_US;
+    boolean pending = confirmedAtUs < permit.endedAtUs;
+    permit.endedAtUs = pending ? permit.endedAtUs : Times.FOREVER_US;
     // The confirmation's way here and the next download's way out fall within the window.
-    slot.expiresAtUs = nowUs + WINDOW_US + (pending ? TRANSFER_TIMEOUT_US : -minRoundTripUs);
-    slot.answerDueUs = Times.FOREVER_US;
+    permit.expiresAtUs = nowUs + WINDOW_US + (pending ? TRANSFER_TIMEOUT_US : -minRoundTripUs);
+    permit.answerDueUs = Times.FOREVER_US;
     return pending;
   }
 }

@@ -7,9 +7,9 @@ import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 
 /**
- * Divides a sector's downloader slots among its blocks: one head for each that has phones, and the
- * rest in proportion to the other phones. All edges compute this from the same schedules. A share
- * falls at once and rises late, so that no two edges count on the same slot.
+ * Divides a sector's downloader permits among its blocks: one head for each that has phones, and
+ * the rest in proportion to the other phones. All edges compute this from the same schedules. A
+ * share falls at once and rises late, so that no two edges count on the same permit.
  */
 public final class DownloaderShares {
   /** Another edge learns of a schedule, and its downloads end, within this time. */
@@ -28,13 +28,13 @@ public final class DownloaderShares {
       totalCount = phoneCounts.values().stream().mapToInt(count -> count).sum();
     }
 
-    double divideSlots(int block, double slotCount) {
+    double dividePermits(int block, double permitCount) {
       Integer ownCount = phoneCounts.get(block);
       double headCount =
-          Math.min(slotCount, phoneCounts.size() / DownloaderBudget.getOptionalLimit(1));
+          Math.min(permitCount, phoneCounts.size() / DownloaderBudget.getOptionalLimit(1));
       return ownCount == null
           ? 0
-          : headCount / phoneCounts.size() + (slotCount - headCount) * ownCount / totalCount;
+          : headCount / phoneCounts.size() + (permitCount - headCount) * ownCount / totalCount;
     }
   }
 
@@ -69,15 +69,15 @@ public final class DownloaderShares {
   }
 
   /**
-   * Returns the part of {@code slotCount} that a block with phones may use.
+   * Returns the part of {@code permitCount} that a block with phones may use.
    *
    * @param uncountedFactor without a census, the block has this many equal shares
    */
-  public double getSlotCount(int block, double slotCount, double uncountedFactor) {
-    double equalCount = slotCount / blockCount;
-    double minCount = uncounted ? uncountedFactor * equalCount : slotCount;
+  public double getPermitCount(int block, double permitCount, double uncountedFactor) {
+    double equalCount = permitCount / blockCount;
+    double minCount = uncounted ? uncountedFactor * equalCount : permitCount;
     for (Census census : censuses) {
-      minCount = Math.min(minCount, census.divideSlots(block, slotCount));
+      minCount = Math.min(minCount, census.dividePermits(block, permitCount));
     }
     // The first head of a block that was empty comes out of the others' reserve.
     return Math.max(minCount, Math.min(1, equalCount));

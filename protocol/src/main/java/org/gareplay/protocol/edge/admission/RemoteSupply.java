@@ -163,17 +163,17 @@ public final class RemoteSupply {
     List<Session> ranking = new ArrayList<>(candidates);
     ranking.sort(Comparator.comparingDouble(this::getMaxShare).reversed());
     double remainingShare = copyCount * STRIPE_REDUNDANCY;
-    // The last slot serves a whole group better than single phones, but recovery is a promise.
-    int slotCount =
+    // The last permit serves a whole group better than single phones, but recovery is a promise.
+    int permitCount =
         Math.max(
             downloaders.isRecoveryPending() ? 0 : 1,
-            sharesBySupplier.size() + downloaders.countFreeContinuousSlots());
+            sharesBySupplier.size() + downloaders.countFreeContinuousPermits());
     for (Session session : ranking) {
       double share = Math.min(remainingShare, getMaxShare(session));
-      if (share <= 0 || slotCount == 0) {
+      if (share <= 0 || permitCount == 0) {
         endSupply(nowUs, session);
       } else if (downloaders.canAdmit(session.phoneId, DownloaderBudget.Priority.RELAY)) {
-        slotCount--;
+        permitCount--;
         remainingShare -= share == 1 ? STRIPE_REDUNDANCY : share;
         if (sharesBySupplier.put(session, share) == null) {
           downloaders.beginDownload(session.phoneId);

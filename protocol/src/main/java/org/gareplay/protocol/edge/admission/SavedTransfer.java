@@ -68,7 +68,7 @@ final class SavedTransfer {
     return session;
   }
 
-  /** Returns whether the phone relays for others, and so holds a slot anyway. */
+  /** Returns whether the phone relays for others, and so holds a permit anyway. */
   boolean isSupplied() {
     return downloaders.isDownloading(session.phoneId);
   }

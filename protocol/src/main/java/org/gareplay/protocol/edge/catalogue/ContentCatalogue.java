@@ -285,7 +285,7 @@ public final class ContentCatalogue {
       return false;
     }
     fetchTimesUs.values().removeIf(fetchedAtUs -> nowUs - fetchedAtUs > FETCH_RETRY_US);
-    // A fetch that the origin leaves unanswered holds its slot until the timeout.
+    // A fetch that the origin leaves unanswered holds its permit until the timeout.
     if (fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT / (isPublished(segment) ? 1 : 4)
         && fetchTimesUs.putIfAbsent(segment, nowUs) == null) {
       host.fetchSegment(segment);

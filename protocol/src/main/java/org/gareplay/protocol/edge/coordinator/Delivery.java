@@ -25,7 +25,7 @@ public record Delivery(
     double usableShare,
     double reliableShare,
     boolean measured) {
-  /** Top-ups cost tower bytes even while there are slots for more phones than this. */
+  /** Top-ups cost tower bytes even while there are permits for more phones than this. */
   private static final double MAX_TOP_UP_QUANTILE = 0.05;
 
   /** Under interference, the median phone's mean exceeds its last second by up to this factor. */

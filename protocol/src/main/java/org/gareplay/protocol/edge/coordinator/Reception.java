@@ -19,15 +19,16 @@ final class Reception {
   /** A lower rendition helps the other phones too, but less surely. */
   private static final double UNREACHED_WEIGHT = 0.5;
 
-  /** A phone asks for about a second, but holds its slot for less: a slot serves this many. */
-  private static final double PHONES_PER_SLOT = 1.3;
+  /** A phone asks for about a second, but holds its permit for less: a permit serves this many. */
+  private static final double PHONES_PER_PERMIT = 1.3;
 
   /** If more phones than this share need top-ups, their deficits outgrow a slow downlink. */
   private static final double MAX_TOP_UP_SHARE = 0.1;
 
   /**
-   * Top-ups that have a slot cost no video yet, and also replace requests that a flood has crowded
-   * out. At this loss level they make a load fail only if they last for two groups of pictures.
+   * Top-ups that have a permit cost no video yet, and also replace requests that a flood has
+   * crowded out. At this loss level they make a load fail only if they last for two groups of
+   * pictures.
    */
   private static final double MAX_SERVED_LEVEL = 1.2;
 
@@ -54,7 +55,7 @@ final class Reception {
 
   private int unreachedMissCount;
   private int unreachedTopUpCount;
-  private int topUpSlotCount;
+  private int topUpPermitCount;
 
   /** Collects the samples that were measured under the plan of {@code measuredFromUs}. */
   Reception(Collection<BlockReport> reports, long measuredFromUs) {
@@ -89,7 +90,7 @@ final class Reception {
       }
       samples.addAll(reached);
       phoneCount += report.samples().size();
-      topUpSlotCount += report.topUpSlotCount();
+      topUpPermitCount += report.topUpPermitCount();
     }
   }
 
@@ -124,7 +125,7 @@ final class Reception {
 
   /** Returns the share of the phones that the tower can top up at once. */
   double getTopUpShare() {
-    return (double) topUpSlotCount / Math.max(1, isMeasured() ? samples.size() : phoneCount);
+    return (double) topUpPermitCount / Math.max(1, isMeasured() ? samples.size() : phoneCount);
   }
 
   /**
@@ -191,7 +192,7 @@ final class Reception {
             + getCorroboratedShare(unreachedTopUpCount, phoneCount);
     double topUpLevel =
         Math.max(
-            topUpShare / Math.max(Delivery.WEAK_QUANTILE, PHONES_PER_SLOT * getTopUpShare()),
+            topUpShare / Math.max(Delivery.WEAK_QUANTILE, PHONES_PER_PERMIT * getTopUpShare()),
             Math.min(MAX_SERVED_LEVEL, topUpShare / MAX_TOP_UP_SHARE));
     long missCount = samples.stream().filter(BlockReport.Sample::missed).count();
     double missedShare =

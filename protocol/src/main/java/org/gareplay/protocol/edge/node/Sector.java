@@ -212,7 +212,7 @@ final class Sector {
 
   private void updateBudgets(long nowUs) {
     preferredClusterCount = clusters.keySet().stream().filter(this::isPreferredEdge).count();
-    shares.setPhoneCounts(nowUs, scheduler.getSlotWeights());
+    shares.setPhoneCounts(nowUs, scheduler.getPermitWeights());
     regularShares.setPhoneCounts(nowUs, scheduler.getPhoneCounts());
     double limit = 0;
     double settledLimit = 0;
@@ -228,7 +228,7 @@ final class Sector {
       entry
           .getValue()
           .scheduler
-          .setTopUpSlotCount(
+          .setTopUpPermitCount(
               (int)
                   Math.max(0, DownloaderBudget.getOptionalLimit(share) - roster.getHeads().size()));
     }
@@ -260,7 +260,7 @@ final class Sector {
   }
 
   /**
-   * Returns the head count of each block. Slow recoveries share the slots that the others leave.
+   * Returns the head count of each block. Slow recoveries share the permits that the others leave.
    */
   private Map<Integer, Integer> planHeadCounts(long nowUs) {
     Map<Integer, Integer> headCounts = new HashMap<>();
@@ -288,9 +288,10 @@ final class Sector {
       }
     }
     directDownloads.setSlowRecoveries(slowBlocks, awaitedHeadCount);
-    // A further head adds a downlink only if it gets a slot. It serves its whole block, so it takes
+    // A further head adds a downlink only if it gets a permit. It serves its whole block, so it
+    // takes
     // the last one, unless other recoveries depend on that.
-    int keptCount = directDownloads.needsRecoverySlot(nowUs) ? 1 : 0;
+    int keptCount = directDownloads.needsRecoveryPermit(nowUs) ? 1 : 0;
     for (int headCount = 1; headCount < SLOW_RECOVERY_HEAD_COUNT; headCount++) {
       for (int block : slowBlocks) {
         if (freeCount >= 1 + keptCount && headCounts.replace(block, headCount, headCount + 1)) {
@@ -321,20 +322,20 @@ final class Sector {
   }
 
   /**
-   * Returns a served block's downloader slots. Until phones are counted, an edge divides the shares
-   * of its empty blocks among its others. A block of another edge brings no more than its phones
-   * here can use, because that edge may still serve the rest.
+   * Returns a served block's downloader permits. Until phones are counted, an edge divides the
+   * shares of its empty blocks among its others. A block of another edge brings no more than its
+   * phones here can use, because that edge may still serve the rest.
    */
   private double getDownloaderShare(DownloaderShares division, int block) {
     double usableCount =
         DownloaderShares.USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
     // A phone that has enrolled in another sector may still be attached to this one.
-    double slotCount = Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
+    double permitCount = Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
     return isPreferredEdge(block)
-        ? division.getSlotCount(
-            block, slotCount, (double) preferredBlockCount / preferredClusterCount)
+        ? division.getPermitCount(
+            block, permitCount, (double) preferredBlockCount / preferredClusterCount)
         : Math.min(
-            division.getSlotCount(block, slotCount, 1),
+            division.getPermitCount(block, permitCount, 1),
             2.0 * Objects.requireNonNull(clusters.get(block)).roster.getSessions().size());
   }
 

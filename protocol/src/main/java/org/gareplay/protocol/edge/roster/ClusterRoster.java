@@ -127,7 +127,7 @@ public final class ClusterRoster {
     this.ownedElsewhere = ownedElsewhere;
   }
 
-  /** Returns whether the cluster has a willing phone, but no head with a downloader slot. */
+  /** Returns whether the cluster has a willing phone, but no head with a downloader permit. */
   public boolean isAwaitingFirstHead() {
     return !Head.isAnySupplied(supply.receivers)
         && !ownedElsewhere
@@ -152,7 +152,7 @@ public final class ClusterRoster {
     return nowUs - Math.max(claims.getArrivedAtUs(), congestedAtUs) >= ClaimHandler.HANDOVER_US;
   }
 
-  /** Returns how many of the {@code share} of downloader slots the cluster may use now. */
+  /** Returns how many of the {@code share} of downloader permits the cluster may use now. */
   public double getUsableShare(long nowUs, double share) {
     int adoptedCount = claims.getAdoptedCount();
     if (nowUs - claims.getArrivedAtUs() < ClaimHandler.HANDOVER_US && adoptedCount > 0) {
@@ -326,7 +326,7 @@ public final class ClusterRoster {
       boolean reviewing = nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US;
       if (reviewing || pool.standbys.isEmpty()) {
         // The members that would replace a standby may have failed with a sender.
-        pool.updateStandbys(nowUs, detector.isAnyInDoubt(nowUs));
+        pool.updateStandbys(nowUs, detector.hasSuspectedSender(nowUs));
       }
       failover.updateTerms(nowUs, headCount, ownedElsewhere);
       selector.replaceUndeliveringHeads(nowUs, readUpToUs);

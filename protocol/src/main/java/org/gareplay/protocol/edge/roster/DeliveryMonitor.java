@@ -54,28 +54,32 @@ final class DeliveryMonitor {
       // A head has at least one frame per cycle. Stripes that wait in the tower may expire there.
       boolean queued = head.getQueueDelayUs(nowUs) > MAX_QUEUE_DELAY_US;
       // A mute head must not look like a withholding one when its transmitter returns.
-      boolean mute = reporter.getReportedAtUs() - head.candidate.getWitnessedAtUs() > LIMIT_US;
-      head.updateDebt(
+      boolean hasTransmitTimeout =
+          reporter.getReportedAtUs() - head.candidate.getWitnessedAtUs() > LIMIT_US;
+      head.updateUnconfirmedFrames(
           nowUs,
           frameCount / (double) peerCount,
-          queued || mute ? 0 : (int) getDebtTimeoutUs() / detector.getCycleUs());
+          queued || hasTransmitTimeout
+              ? 0
+              : (int) getConfirmationTimeoutUs() / detector.getCycleUs());
     }
   }
 
   /** Returns how long a standby may take to report a head's turn after the next. */
-  private long getDebtTimeoutUs() {
+  private long getConfirmationTimeoutUs() {
     return 2L * detector.getCycleUs() + Heartbeat.STANDBY_INTERVAL_US;
   }
 
   /** Returns what is wrong with the video of a head that reaches the edge, or null. */
   @Nullable Fault findDeliveryFault(long nowUs, Head head) {
-    int accuserCount = 0;
-    int debtorCount = 0;
+    int pollutionReportCount = 0;
+    int unconfirmedHeadCount = 0;
     int queuedPeerCount = 0;
     boolean hasDeliveringPeer = false;
     long peerLagUs = -1;
     for (Head peer : heads) {
-      boolean inDebt = peer.getOwedSinceUs() <= head.getOwedSinceUs() + detector.getFrameGapUs();
+      boolean hasUnconfirmedFrames =
+          peer.getUnconfirmedSinceUs() <= head.getUnconfirmedSinceUs() + detector.getFrameGapUs();
       if (peer != head && peer.supplied) {
         // A new head has no queue yet, and would make all others look slow on a congested tower.
         long lagUs =
@@ -84,13 +88,14 @@ final class DeliveryMonitor {
                 : LIMIT_US;
         peerLagUs = Math.max(peerLagUs, Math.max(lagUs, peer.session.roundTrip.getTimeoutUs()));
         queuedPeerCount += nowUs - peer.getQueuedAtUs() < 3 * LIMIT_US ? 1 : 0;
-        hasDeliveringPeer |= !inDebt && peer.getPaidAtUs() >= head.getOwedSinceUs();
+        hasDeliveringPeer |=
+            !hasUnconfirmedFrames && peer.getFramesConfirmedAtUs() >= head.getUnconfirmedSinceUs();
       }
-      debtorCount += inDebt ? 1 : 0;
-      accuserCount += peer.isAccusing(head) ? 1 : 0;
+      unconfirmedHeadCount += hasUnconfirmedFrames ? 1 : 0;
+      pollutionReportCount += peer.reportsPollutionBy(head) ? 1 : 0;
     }
     Session session = head.session;
-    // The scheduler gives less to slow links, so only one far behind all others is worth a slot.
+    // The scheduler gives less to slow links, so only one far behind all others is worth a permit.
     long lagUs =
         session.getHeardAtUs()
             - Math.max(
@@ -101,18 +106,20 @@ final class DeliveryMonitor {
             && 2 * queuedPeerCount < heads.size() - 1
             && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     // Stripes that no head sends may have arrived too late, but not for long without a queue.
-    long owedSinceUs = Math.max(detector.getResetAtUs(), head.getOwedSinceUs());
+    long unconfirmedSinceUs = Math.max(detector.getResetAtUs(), head.getUnconfirmedSinceUs());
     boolean persistent =
-        head.getPaidAtUs() != Times.NEVER_US
-            && head.candidate.getWitnessedAtUs() - owedSinceUs > LIMIT_US;
+        head.getFramesConfirmedAtUs() != Times.NEVER_US
+            && head.candidate.getWitnessedAtUs() - unconfirmedSinceUs > LIMIT_US;
     boolean withholding =
-        (debtorCount == 1 || hasDeliveringPeer || persistent)
-            && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
-            && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
+        (unconfirmedHeadCount == 1 || hasDeliveringPeer || persistent)
+            && session.getConfirmedAtUs() - unconfirmedSinceUs > getConfirmationTimeoutUs()
+            && head.candidate.getWitnessedAtUs() - unconfirmedSinceUs > getConfirmationTimeoutUs();
     // A peer without a queue may only have been sent little, so a shorter lag needs a probe.
     if (slow || withholding || head.hasBlockedDownlink(heads, 3 * LIMIT_US)) {
       return Fault.NOT_DELIVERING;
     }
-    return accuserCount >= Math.max(1, Math.min(2, heads.size() - 1)) ? Fault.POLLUTING : null;
+    return pollutionReportCount >= Math.max(1, Math.min(2, heads.size() - 1))
+        ? Fault.POLLUTING
+        : null;
   }
 }

@@ -261,13 +261,13 @@ final class Failover {
     } else if (isSurplus(term)) {
       roster.endTerm(nowUs, term, true);
     } else if (nowUs - term.startedAtUs > MAX_UNHEARD_TERM_US
-        || isRelieved(nowUs, term, holder, ageUs)) {
+        || isSuperseded(nowUs, term, holder, ageUs)) {
       roster.endTerm(nowUs, term, true);
     }
   }
 
   /** Returns whether {@code holder} serves again, and its stand-in is due to end. */
-  private boolean isRelieved(long nowUs, Term term, Term holder, long ageUs) {
+  private boolean isSuperseded(long nowUs, Term term, Term holder, long ageUs) {
     if (!holder.isWorking() || holder.overdue) {
       return false;
     }
@@ -281,7 +281,7 @@ final class Failover {
     return !term.planned
         && ageUs > MIN_TERM_US
         && detector.isEvidenceCurrent(term)
-        && (ageUs > TRIAL_US || !detector.isAnyInDoubt(nowUs));
+        && (ageUs > TRIAL_US || !detector.hasSuspectedSender(nowUs));
   }
 
   /** Rates a radio from 0 to 3. A sender that only transmits is of more use than the reverse. */
@@ -368,12 +368,13 @@ final class Failover {
     boolean waiting = isWaitingForReports(nowUs, term);
     long maxTier = waiting ? pool.getTier(nowUs, pool.standbys.get(0)) : Long.MAX_VALUE;
     // Any other loss may be an outage that ends within the round trip of a standby's dismissal.
-    boolean mute = term.loss == Loss.TRANSMITTER && !term.overdue;
+    boolean hasTransmitTimeout = term.loss == Loss.TRANSMITTER && !term.overdue;
     Predicate<Candidate> eligible =
         standby ->
             standby.session.getHeardAtUs() > aliveAtUs
                 && pool.getTier(nowUs, standby) <= maxTier
-                && (!standby.isDismissalPending() || (mute && !standby.isDraining(nowUs)))
+                && (!standby.isDismissalPending()
+                    || (hasTransmitTimeout && !standby.isDraining(nowUs)))
                 && !(waiting && standby.isDraining(nowUs))
                 && (term.attemptCount == 0
                     || standby.unheardTermEndUs < Math.max(term.lostAtUs, nowUs - RETENTION_US))

@@ -230,7 +230,7 @@ final class FailureDetector {
   /**
    * Returns whether a sender may have failed in the last two seconds, and has no replacement yet.
    */
-  boolean isAnyInDoubt(long nowUs) {
+  boolean hasSuspectedSender(long nowUs) {
     return terms.stream()
         .anyMatch(
             term ->

@@ -27,7 +27,7 @@ public final class Head {
   /** Whether it was a downloader at the cluster's previous edge. */
   final boolean adopted;
 
-  /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
+  /** Whether it holds a downloader permit. Until then it relays only what it has overheard. */
   public boolean supplied;
 
   /** Whether it has started for a loss, and has not been sent the newest records yet. */
@@ -55,15 +55,15 @@ public final class Head {
 
   private long heartbeatAtUs = Times.NEVER_US;
   private long queuedAtUs = Times.NEVER_US;
-  private int accusedPhoneId = -1;
+  private int reportedPolluterId = -1;
   private long countedSymbolCount;
   private long stripedAtUs = Times.NEVER_US;
 
   /** Frames that peers must still hear for the symbols that it was sent, and since when. */
-  private double owedFrameCount;
+  private double unconfirmedFrameCount;
 
-  private long owedSinceUs = Times.FOREVER_US;
-  private long paidAtUs = Times.NEVER_US;
+  private long unconfirmedSinceUs = Times.FOREVER_US;
+  private long framesConfirmedAtUs = Times.NEVER_US;
 
   Head(Candidate candidate, long nowUs, boolean adopted) {
     this.candidate = candidate;
@@ -119,7 +119,7 @@ public final class Head {
                 heads,
                 peer ->
                     peer.appointedAtUs < sinceUs
-                        && peer.paidAtUs > sinceUs
+                        && peer.framesConfirmedAtUs > sinceUs
                         && sinceUs - peer.queuedAtUs > 3 * FailoverBudget.LIMIT_US)
             > 0;
   }
@@ -171,31 +171,38 @@ public final class Head {
     reportingSinceUs = nowUs - heartbeatAtUs > FailoverBudget.SILENCE_US ? nowUs : reportingSinceUs;
     heartbeatAtUs = nowUs;
     queuedAtUs = isQueued(MAX_QUEUE_DELAY_US / 2) ? nowUs : queuedAtUs;
-    accusedPhoneId = heartbeat.polluterId();
+    reportedPolluterId = heartbeat.polluterId();
     if (candidate.getWitnessedAtUs() >= claimedAtUs) {
       transmittedUpToUs = Math.max(transmittedUpToUs, claimedUpToUs);
       claimedUpToUs =
-          Math.min(owedSinceUs, session.getConfirmedAtUs() - 1000L * heartbeat.backlogMs());
+          Math.min(unconfirmedSinceUs, session.getConfirmedAtUs() - 1000L * heartbeat.backlogMs());
       claimedAtUs = candidate.getReportedAtUs();
     }
   }
 
   /** Returns whether this head has repeatedly received wrong symbols from {@code other}. */
-  boolean isAccusing(Head other) {
-    return other != this && accusedPhoneId == other.session.phoneId;
+  boolean reportsPollutionBy(Head other) {
+    return other != this && reportedPolluterId == other.session.phoneId;
   }
 
-  /** Adds the symbols sent since the last call to the debt, and subtracts the heard frames. */
-  void updateDebt(long nowUs, double heardFrameCount, int maxOwedSymbolCount) {
-    owedFrameCount += MIN_DELIVERED_SHARE * (session.getRelayedSymbolCount() - countedSymbolCount);
+  /** Adds the symbols sent since the last call, and subtracts the heard frames. */
+  void updateUnconfirmedFrames(long nowUs, double heardFrameCount, int maxUnconfirmedSymbolCount) {
+    unconfirmedFrameCount +=
+        MIN_DELIVERED_SHARE * (session.getRelayedSymbolCount() - countedSymbolCount);
     stripedAtUs = session.getRelayedSymbolCount() > countedSymbolCount ? nowUs : stripedAtUs;
     countedSymbolCount = session.getRelayedSymbolCount();
-    paidAtUs = owedFrameCount > 0 && owedFrameCount <= heardFrameCount ? nowUs : paidAtUs;
-    owedFrameCount =
+    framesConfirmedAtUs =
+        unconfirmedFrameCount > 0 && unconfirmedFrameCount <= heardFrameCount
+            ? nowUs
+            : framesConfirmedAtUs;
+    unconfirmedFrameCount =
         Math.max(
             0,
-            Math.min(MIN_DELIVERED_SHARE * maxOwedSymbolCount, owedFrameCount - heardFrameCount));
-    owedSinceUs = owedFrameCount == 0 ? Times.FOREVER_US : Math.min(owedSinceUs, nowUs);
+            Math.min(
+                MIN_DELIVERED_SHARE * maxUnconfirmedSymbolCount,
+                unconfirmedFrameCount - heardFrameCount));
+    unconfirmedSinceUs =
+        unconfirmedFrameCount == 0 ? Times.FOREVER_US : Math.min(unconfirmedSinceUs, nowUs);
   }
 
   /** Returns when a heartbeat last showed a queue in its downlink. */
@@ -208,12 +215,12 @@ public final class Head {
     return stripedAtUs;
   }
 
-  long getOwedSinceUs() {
-    return owedSinceUs;
+  long getUnconfirmedSinceUs() {
+    return unconfirmedSinceUs;
   }
 
-  /** Returns when peers last heard all the frames that it owed. */
-  long getPaidAtUs() {
-    return paidAtUs;
+  /** Returns when peers last heard all the frames that were expected of it. */
+  long getFramesConfirmedAtUs() {
+    return framesConfirmedAtUs;
   }
 }

@@ -62,7 +62,7 @@ final class HeadSelector {
   }
 
   private boolean tryAddHead(long nowUs, int position) {
-    // A vacancy is filled without a free slot too, because the former head's is about to expire.
+    // A vacancy is filled without a free permit too, because the former head's is about to expire.
     boolean vacant = position < roster.positions.size();
     Candidate standby =
         pool.findStandby(
@@ -135,7 +135,7 @@ final class HeadSelector {
   /** Hands the worst head's position to a clearly better standby, or drops it if it is surplus. */
   void rotateHead(long nowUs, int targetCount) {
     boolean surplus = roster.heads.size() > targetCount;
-    // The head that a surplus leaves must be one that has a downloader slot.
+    // The head that a surplus leaves must be one that has a downloader permit.
     boolean keepsSupplied = surplus && roster.heads.stream().anyMatch(head -> !head.supplied);
     Term term =
         roster.terms.stream()
@@ -148,7 +148,7 @@ final class HeadSelector {
     }
     // A handover would take the standby that a loss is about to need.
     if (!isDeclining(term)
-        && (detector.isAnyInDoubt(nowUs)
+        && (detector.hasSuspectedSender(nowUs)
             || roster.findTerm(other -> isFailing(nowUs, other, surplus)) != null)) {
       return;
     }
@@ -189,7 +189,8 @@ final class HeadSelector {
 
   /** Returns whether peers have recently heard a head relay its stripes, and more are arriving. */
   private boolean isBusy(long nowUs) {
-    return roster.heads.stream().anyMatch(head -> nowUs - head.getPaidAtUs() < OVERDUE_US)
+    return roster.heads.stream()
+            .anyMatch(head -> nowUs - head.getFramesConfirmedAtUs() < OVERDUE_US)
         && roster.heads.stream()
             .anyMatch(head -> nowUs - head.getStripedAtUs() < MAX_STRIPE_GAP_US);
   }
@@ -201,13 +202,13 @@ final class HeadSelector {
       return true;
     }
     int phoneId = standby.session.phoneId;
-    // The phones that a displaced head left behind take all optional slots with direct downloads.
+    // The phones that a displaced head left behind take all optional permits with direct downloads.
     // Without video, a successor would have nothing to prove its radio with.
     double advantage =
         pool.getCost(nowUs, head.candidate)
             - pool.getCost(nowUs, standby)
             - pool.strengths.getPreliminaryAdvantage(standby, head.candidate);
-    // Weak heads cause the top-ups that take those slots, so a clear gain may use the margin too.
+    // Weak heads cause the top-ups that take those permits, so a clear gain may use the margin too.
     return advantage > (isBusy(nowUs) ? 1 : 3)
         && (head.session.isDisplaced()
             ? downloaders.canAdmit(phoneId, DownloaderBudget.Priority.RELAY)

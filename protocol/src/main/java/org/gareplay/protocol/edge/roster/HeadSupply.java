@@ -7,7 +7,7 @@ import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.jspecify.annotations.Nullable;
 
-/** Makes stripes and downloader slots follow the senders that work. */
+/** Makes stripes and downloader permits follow the senders that work. */
 final class HeadSupply {
   /** The senders that can be sent stripes. The scheduler keeps a reference to this list. */
   final List<Head> receivers = new ArrayList<>();
@@ -29,7 +29,7 @@ final class HeadSupply {
     head.transmittedUpToUs = nowUs;
   }
 
-  /** Ends a sender's download. The slot of one that has {@code failed} admits a replacement. */
+  /** Ends a sender's download. The permit of one that has {@code failed} admits a replacement. */
   void endSupply(long nowUs, Term term, boolean failed) {
     receivers.remove(term.head);
     if (!term.head.supplied) {
@@ -48,8 +48,8 @@ final class HeadSupply {
   }
 
   /**
-   * Selects the receivers, and gives them slots as far as the budget allows. An overdue sender
-   * keeps its slot until it is replaced, but gets stripes only if no other can.
+   * Selects the receivers, and gives them permits as far as the budget allows. An overdue sender
+   * keeps its permit until it is replaced, but gets stripes only if no other can.
    */
   void updateReceivers(long nowUs, Roster roster) {
     receivers.clear();
@@ -58,7 +58,7 @@ final class HeadSupply {
         continue;
       }
       boolean failed = term.loss != Term.Loss.NONE;
-      if (isRelieved(term, roster.findReplacement(term))) {
+      if (isSuperseded(term, roster.findReplacement(term))) {
         if (failed && term.head.supplied) {
           reportLoss(nowUs, term.head);
         }
@@ -73,7 +73,7 @@ final class HeadSupply {
         downloaders.beginDownload(head.session.phoneId);
       }
       assert !head.supplied || downloaders.isDownloading(head.session.phoneId)
-          : "head " + head.session.phoneId + " downloads without a slot";
+          : "head " + head.session.phoneId + " downloads without a permit";
     }
     if (!Head.isAnySupplied(receivers)) {
       for (Term term : roster.terms) {
@@ -84,10 +84,10 @@ final class HeadSupply {
     }
   }
 
-  /** Returns whether a sender's stripes and slot are of more use elsewhere. */
-  private static boolean isRelieved(Term term, @Nullable Term replacement) {
+  /** Returns whether a sender's stripes and permit are of more use elsewhere. */
+  private static boolean isSuperseded(Term term, @Nullable Term replacement) {
     if (replacement != null) {
-      // One that still delivers its stripes keeps them until its replacement has a slot.
+      // One that still delivers its stripes keeps them until its replacement has a permit.
       return term.loss == Term.Loss.NONE
           ? replacement.planned && replacement.head.supplied
           : term.overdue || term.loss == Term.Loss.TRANSMITTER || replacement.head.supplied;
@@ -107,7 +107,7 @@ final class HeadSupply {
     } else if (head.adopted) {
       return downloaders.canAdmit(phoneId, DownloaderBudget.Priority.ADOPTED_HEAD);
     }
-    // A visitor may load another sector, and a dead appointee would waste a scarce slot.
+    // A visitor may load another sector, and a dead appointee would waste a scarce permit.
     return !head.session.isVisitor()
         && downloaders.canAdmit(
             phoneId,

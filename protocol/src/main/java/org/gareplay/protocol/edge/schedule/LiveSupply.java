@@ -146,7 +146,7 @@ final class LiveSupply {
   }
 
   /**
-   * Every phone lacks a shed layer, so their requests would take the slots that key layers need.
+   * Every phone lacks a shed layer, so their requests would take the permits that key layers need.
    */
   UplinkMessage.SymbolRequest removeShedLayers(long nowUs, UplinkMessage.SymbolRequest request) {
     SegmentId segment = request.segment();

@@ -24,10 +24,10 @@ final class SavedSupply {
   /** Phones request 6 s of a backlog at a time. If that takes longer, they fall behind. */
   private static final int MAX_RECOVERY_TRANSFER_MS = 8000;
 
-  /** A recovery keeps its further heads and slots while two renewals of a request are lost. */
+  /** A recovery keeps its further heads and permits while two renewals of a request are lost. */
   private static final long HOLD_US = 3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
 
-  /** Fewer recovering phones finish in time by taking turns at one downloader slot. */
+  /** Fewer recovering phones finish in time by taking turns at one downloader permit. */
   private static final int MIN_REFUSED_PHONE_COUNT = 3;
 
   private final ContentCatalogue catalogue;
@@ -40,7 +40,7 @@ final class SavedSupply {
   /** When a phone last asked the tower for past live video. */
   private long recoveryRequestedAtUs = Times.NEVER_US;
 
-  /** When such a request last found no free downloader slot. */
+  /** When such a request last found no free downloader permit. */
   private final Map<Integer, Long> refusedAtUsByPhoneId = new HashMap<>();
 
   private long recoveryBacklogAtUs = Times.NEVER_US;
@@ -67,7 +67,7 @@ final class SavedSupply {
   /**
    * Notes that a phone has asked the tower for past live video.
    *
-   * @param admissible whether a downloader slot is free for it
+   * @param admissible whether a downloader permit is free for it
    */
   void onRecoveryRequest(long nowUs, int phoneId, boolean admissible) {
     recoveryRequestedAtUs = nowUs;
@@ -81,7 +81,9 @@ final class SavedSupply {
     return replays.hasRecovery(nowUs) ? RECOVERY_HORIZON_US : 0;
   }
 
-  /** Returns whether a recovery needs more downloader slots, for heads or for direct downloads. */
+  /**
+   * Returns whether a recovery needs more downloader permits, for heads or for direct downloads.
+   */
   boolean isRecoverySlow(long nowUs) {
     refusedAtUsByPhoneId.values().removeIf(refusedAtUs -> nowUs - refusedAtUs > HOLD_US);
     return isDownlinkLimited(nowUs) || refusedAtUsByPhoneId.size() >= MIN_REFUSED_PHONE_COUNT;
@@ -149,7 +151,7 @@ final class SavedSupply {
   /** Phones ask the tower only once they are late, but a long backlog shows that at once. */
   private boolean isTowerTooSlow(long nowUs, Load load) {
     double towerDemand = load.towerDemand();
-    // Further heads take the slots of direct downloads, and add nothing where the radio is the
+    // Further heads take the permits of direct downloads, and add nothing where the radio is the
     // limit.
     return towerDemand > Math.max(1, load.airtimeDemand() / 2)
         && (nowUs - recoveryRequestedAtUs < FrameBody.ReplayRequest.RENEWAL_INTERVAL_US

@@ -11,7 +11,9 @@ import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** The ladder for a polluted generation: surplus symbols first, then checksums from the edge. */
+/**
+ * The escalation for a polluted generation: surplus symbols first, then checksums from the edge.
+ */
 final class ChecksumRequests {
   private static final class Request {
     final GenerationBuffer buffer;
@@ -27,16 +29,16 @@ final class ChecksumRequests {
 
   private final LocalTimer timer;
   private final Locality locality;
-  private final Ladder ladder;
+  private final RepairEscalation escalation;
   private final Map<GenerationState, Request> requests = new LinkedHashMap<>();
 
   /** While local recovery is known to fail, it gets no time. */
   private long immediateUntilUs = Times.NEVER_US;
 
-  ChecksumRequests(LocalTimer timer, Locality locality, Ladder ladder) {
+  ChecksumRequests(LocalTimer timer, Locality locality, RepairEscalation escalation) {
     this.timer = timer;
     this.locality = locality;
-    this.ladder = ladder;
+    this.escalation = escalation;
   }
 
   /** Called for each symbol that leaves {@code buffer} recovering from a hash mismatch. */
@@ -49,7 +51,9 @@ final class ChecksumRequests {
           timer.getNowUs()
               + (timer.getNowUs() < immediateUntilUs
                   ? 0
-                  : Math.min(ladder.getMaxWaitUs(), Ladder.ESCALATION_STALL_COUNT * roundUs));
+                  : Math.min(
+                      escalation.getMaxWaitUs(),
+                      RepairEscalation.ESCALATION_STALL_COUNT * roundUs));
       requests.put(generation, request);
     }
     timer.scheduleTimer(Math.max(timer.getNowUs(), request.need.towerDueUs));
@@ -68,7 +72,7 @@ final class ChecksumRequests {
     requests.forEach(
         (generation, request) -> {
           if (request.buffer.isRecovering()
-              && ladder.pollTowerRequest(request.need, Times.NEVER_US, Times.FOREVER_US, 0)) {
+              && escalation.pollTowerRequest(request.need, Times.NEVER_US, Times.FOREVER_US, 0)) {
             immediateUntilUs =
                 timer.getNowUs() < immediateUntilUs
                     ? immediateUntilUs

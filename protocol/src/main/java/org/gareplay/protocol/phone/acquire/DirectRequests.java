@@ -12,13 +12,13 @@ import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** The last step of the ladder for symbols: asks the edge for what can still arrive in time. */
+/** The last step of the escalation for symbols: asks the edge for what can still arrive in time. */
 public final class DirectRequests {
   /** Until it is measured, the downlink is assumed to carry one stream. */
   private static final int ASSUMED_KBPS = 4000;
 
   private final LocalTimer timer;
-  private final Ladder ladder;
+  private final RepairEscalation escalation;
   private final DutyBudget duty;
   private final EdgeSelector edge;
   private final IntSupplier downlinkKbps;
@@ -29,12 +29,12 @@ public final class DirectRequests {
   /** Creates the step; {@code downlinkKbps} returns the measured rate, or 0. */
   public DirectRequests(
       LocalTimer timer,
-      Ladder ladder,
+      RepairEscalation escalation,
       DutyBudget duty,
       EdgeSelector edge,
       IntSupplier downlinkKbps) {
     this.timer = timer;
-    this.ladder = ladder;
+    this.escalation = escalation;
     this.duty = duty;
     this.edge = edge;
     this.downlinkKbps = downlinkKbps;
@@ -94,7 +94,7 @@ public final class DirectRequests {
   boolean pollRequest(GenerationState generation, long startUs, long deadlineUs, int byteCount) {
     long idleAtUs = generation.need.towerRequestCount == 0 ? startUs : receivingUntilUs;
     return duty.hasMobileData()
-        && ladder.pollTowerRequest(
+        && escalation.pollTowerRequest(
             generation.need, Math.max(startUs, idleAtUs), deadlineUs, getTransferUs(byteCount));
   }
 
@@ -102,7 +102,7 @@ public final class DirectRequests {
    * Returns what the downlink carries in a round trip and one step, so live video waits no more.
    */
   private int getWindowBytes() {
-    long windowUs = edge.getRoundTrip().getMinimumUs() + ladder.getMaxWaitUs();
+    long windowUs = edge.getRoundTrip().getMinimumUs() + escalation.getMaxWaitUs();
     return (int) Math.min(UplinkMessage.SymbolRequest.MAX_LAYER_BYTES, windowUs * getKbps() / 8000);
   }
 

@@ -27,13 +27,13 @@ final class Fallback {
   enum Outlook {
     GOOD,
     /** The edge is asked early enough for a retry, unless windows repair meanwhile. */
-    DOUBTFUL,
+    UNCERTAIN,
     /** The same, and a late record earns the radio no further time. */
     UNLIKELY
   }
 
   private final LocalTimer timer;
-  private final Ladder ladder;
+  private final RepairEscalation escalation;
   private final HeadActivity heads;
 
   /** The key-frame segment that begins the group, in the lowest rendition. */
@@ -41,9 +41,9 @@ final class Fallback {
 
   private long cautiousUntilUs = Times.NEVER_US;
 
-  Fallback(LocalTimer timer, Ladder ladder, HeadActivity heads) {
+  Fallback(LocalTimer timer, RepairEscalation escalation, HeadActivity heads) {
     this.timer = timer;
-    this.ladder = ladder;
+    this.escalation = escalation;
     this.heads = heads;
   }
 
@@ -61,10 +61,11 @@ final class Fallback {
         missingShare > 0.5
             || missingShare * kbps.get(segment.id.rendition())
                 > cost * kbps.get(lowest.rendition());
-    // The lowest rendition makes the whole group depend on downloader slots, so members get a step.
+    // The lowest rendition makes the whole group depend on downloader permits, so members get a
+    // step.
     if (expensive
         && (!(heads.isAudible() || heads.isRelayed())
-            || timer.pollDeadline(ladder.getFallbackStepUs(deadlineUs)))) {
+            || timer.pollDeadline(escalation.getFallbackStepUs(deadlineUs)))) {
       first = lowest;
     } else if (lowest.equals(first) && !lowest.equals(segment.id)) {
       first = null;
@@ -73,7 +74,7 @@ final class Fallback {
 
   /** After a miss, that takes a surplus of frames. */
   private boolean reliesOnWindows() {
-    return ladder.areWindowsRepairing() && (!isCautious() || heads.getFrameRatio() > 1);
+    return escalation.areWindowsRepairing() && (!isCautious() || heads.getFrameRatio() > 1);
   }
 
   /** Returns {@code id} in the rendition to ask for. */
@@ -94,7 +95,7 @@ final class Fallback {
     if (!needed.equals(relayed)) {
       return Outlook.UNLIKELY;
     }
-    return isCautious() ? Outlook.DOUBTFUL : Outlook.GOOD;
+    return isCautious() ? Outlook.UNCERTAIN : Outlook.GOOD;
   }
 
   /** Returns whether the phone has recently missed a segment, or needed the fallback since. */

@@ -38,11 +38,11 @@ public final class LiveRequests {
       RecordRequests requests,
       EdgeSelector edge,
       HeadActivity heads,
-      Ladder ladder,
+      RepairEscalation escalation,
       SymbolReceiver receiver) {
-    fallback = new Fallback(timer, ladder, heads);
+    fallback = new Fallback(timer, escalation, heads);
     this.timer = timer;
-    topUps = new TopUpRequests(timer, ladder, heads, edge, direct, receiver);
+    topUps = new TopUpRequests(timer, escalation, heads, edge, direct, receiver);
     this.cache = cache;
 
     this.requests = requests;

@@ -24,7 +24,7 @@ public final class RecordRequests {
    */
   static final RecordKey FIRST_DIRECTORY = new RecordKey(RecordKey.Kind.DIRECTORY, 0);
 
-  /** The steps of the ladder that a request takes. */
+  /** The steps of the escalation that a request takes. */
   enum Route {
     /** For what only an unauthenticated frame suggests, which must not load the tower. */
     RADIO_ONLY,
@@ -43,14 +43,15 @@ public final class RecordRequests {
 
   private final LocalTimer timer;
   private final Locality locality;
-  private final Ladder ladder;
+  private final RepairEscalation escalation;
   private final EdgeSelector edge;
   private final Map<RecordKey, Request> requests = new LinkedHashMap<>();
 
-  public RecordRequests(LocalTimer timer, Locality locality, Ladder ladder, EdgeSelector edge) {
+  public RecordRequests(
+      LocalTimer timer, Locality locality, RepairEscalation escalation, EdgeSelector edge) {
     this.timer = timer;
     this.locality = locality;
-    this.ladder = ladder;
+    this.escalation = escalation;
     this.edge = edge;
   }
 
@@ -60,7 +61,7 @@ public final class RecordRequests {
         key,
         route,
         timer.getNowUs()
-            + 4 * ladder.getMaxWaitUs()
+            + 4 * escalation.getMaxWaitUs()
             + (route == Route.INTEREST
                 ? UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US
                 : edge.getRoundTrip().getTimeoutUs()));
@@ -76,7 +77,9 @@ public final class RecordRequests {
           case RADIO_ONLY, RADIO_FIRST -> 2 * locality.getSymbolGapUs();
           case INTEREST -> UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US;
           case TOWER_FIRST ->
-              edge.isConnected() ? edge.getRoundTrip().getTimeoutUs() + ladder.getMaxWaitUs() : 0;
+              edge.isConnected()
+                  ? edge.getRoundTrip().getTimeoutUs() + escalation.getMaxWaitUs()
+                  : 0;
           case TOWER_ONLY, FORWARDED -> Times.FOREVER_US;
         };
     requests.put(key, new Request(route, new Need(), timer.getNowUs() + delayUs, deadlineUs));
@@ -113,7 +116,7 @@ public final class RecordRequests {
     if (request != null && request.route == Route.INTEREST) {
       requests.remove(key);
     } else if (request != null) {
-      ladder.recordRadioRequest(request.need, 1);
+      escalation.recordRadioRequest(request.need, 1);
     }
   }
 
@@ -126,12 +129,12 @@ public final class RecordRequests {
     requests.values().removeIf(request -> request.deadlineUs <= timer.getNowUs());
     requests.forEach(
         (key, request) -> {
-          if (ladder.pollTowerRequest(
+          if (escalation.pollTowerRequest(
               request.need, getTowerStepUs(request), request.deadlineUs, 0)) {
             edge.sendMessage(new UplinkMessage.RecordRequest(key));
           }
           if (timer.pollDeadline(
-                  ladder.scheduleRadioRequest(request.need, getRadioStepUs(key, request), 1))
+                  escalation.scheduleRadioRequest(request.need, getRadioStepUs(key, request), 1))
               && due.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
             due.put(key, request.need);
           }
@@ -146,7 +149,7 @@ public final class RecordRequests {
   private long getRadioStepUs(RecordKey key, Request request) {
     return key.equals(FIRST_DIRECTORY) && edge.isSearching()
         ? request.readyAtUs
-        : ladder.admitRequest(request.readyAtUs);
+        : escalation.admitRequest(request.readyAtUs);
   }
 
   /** The symbols that a record describes must follow it, so it is due two steps early. */
@@ -154,10 +157,10 @@ public final class RecordRequests {
     return switch (request.route) {
       case RADIO_ONLY, INTEREST -> Times.FOREVER_US;
       case RADIO_FIRST ->
-          ladder.getBudget().isClosed()
+          escalation.getBudget().isClosed()
               ? request.readyAtUs
-              : ladder.getTowerStepUs(
-                  request.deadlineUs, 2 * ladder.getMaxWaitUs(), request.need.stallCount > 0);
+              : escalation.getTowerStepUs(
+                  request.deadlineUs, 2 * escalation.getMaxWaitUs(), request.need.stallCount > 0);
       case TOWER_FIRST, TOWER_ONLY, FORWARDED -> Times.NEVER_US;
     };
   }

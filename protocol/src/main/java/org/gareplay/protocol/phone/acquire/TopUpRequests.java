@@ -52,7 +52,7 @@ final class TopUpRequests {
   }
 
   private final LocalTimer timer;
-  private final Ladder ladder;
+  private final RepairEscalation escalation;
   private final HeadActivity heads;
   private final EdgeSelector edge;
   private final DirectRequests direct;
@@ -63,13 +63,13 @@ final class TopUpRequests {
 
   TopUpRequests(
       LocalTimer timer,
-      Ladder ladder,
+      RepairEscalation escalation,
       HeadActivity heads,
       EdgeSelector edge,
       DirectRequests direct,
       SymbolReceiver receiver) {
     this.timer = timer;
-    this.ladder = ladder;
+    this.escalation = escalation;
     this.heads = heads;
     this.edge = edge;
     this.direct = direct;
@@ -154,34 +154,34 @@ final class TopUpRequests {
     // If a miss cut short the time in which windows repair, it would cause more top-ups and misses.
     boolean stalled =
         need.outlook == Fallback.Outlook.UNLIKELY
-            || (need.outlook == Fallback.Outlook.DOUBTFUL && !ladder.areWindowsRepairing());
+            || (need.outlook == Fallback.Outlook.UNCERTAIN && !escalation.areWindowsRepairing());
     for (GenerationState other : need.segment.generations) {
       stalled |= !other.complete && other.need.stallCount > 0;
     }
-    long stepUs = ladder.getTowerStepUs(need.deadlineUs, leadUs, stalled);
+    long stepUs = escalation.getTowerStepUs(need.deadlineUs, leadUs, stalled);
     long lastStepUs =
         need.outlook == Fallback.Outlook.UNLIKELY
             ? Times.NEVER_US
             : need.deadlineUs
                 - edge.getRoundTrip().getSmoothedUs()
                 - leadUs
-                - ladder.getMaxWaitUs() / 3;
+                - escalation.getMaxWaitUs() / 3;
     return stepUs == Times.NEVER_US
         ? Times.NEVER_US
         : Math.max(
             Math.max(stepUs, getRadioEndUs(need, generation)),
-            Math.min(lastStepUs, generation.activatedAtUs + ladder.getMaxWaitUs()));
+            Math.min(lastStepUs, generation.activatedAtUs + escalation.getMaxWaitUs()));
   }
 
   /** Returns when heads have had the time to send the generation, even if its record came late. */
   private long getRadioEndUs(NeededSegment need, GenerationState generation) {
-    return Math.min(generation.activatedAtUs, ladder.getPublishedAtUs(need.deadlineUs))
-        + ladder.getMaxWaitUs();
+    return Math.min(generation.activatedAtUs, escalation.getPublishedAtUs(need.deadlineUs))
+        + escalation.getMaxWaitUs();
   }
 
   /** Returns the middle between the segment's publication and its deadline. */
   private long getHalfTimeUs(NeededSegment need) {
-    return (ladder.getPublishedAtUs(need.deadlineUs) + need.deadlineUs) / 2;
+    return (escalation.getPublishedAtUs(need.deadlineUs) + need.deadlineUs) / 2;
   }
 
   private boolean isReceptionWeak() {
@@ -189,7 +189,7 @@ final class TopUpRequests {
   }
 
   private long getEarlyStartUs(NeededSegment need) {
-    long publishedAtUs = ladder.getPublishedAtUs(need.deadlineUs);
+    long publishedAtUs = escalation.getPublishedAtUs(need.deadlineUs);
     return publishedAtUs
         + (long) (EARLY_SHARE * (need.deadlineUs - publishedAtUs))
         + edge.getRoundTrip().getMinimumUs();
@@ -202,13 +202,13 @@ final class TopUpRequests {
    */
   private boolean isEarlyRequestDue() {
     NeededSegment oldest = needs.get(0);
-    if (!ladder.getBudget().isClosed()
+    if (!escalation.getBudget().isClosed()
         || !direct.isAvailable()
         || oldest.outlook != Fallback.Outlook.GOOD
         || !oldest.segment.isMostlyHeld()) {
       return false;
     }
-    long timeoutUs = ladder.getTowerTimeoutUs();
+    long timeoutUs = escalation.getTowerTimeoutUs();
     boolean answered =
         direct.getReceivingUntilUs() > earlyRequestedAtUs + edge.getRoundTrip().getMarginUs();
     refusalCount = answered ? 0 : refusalCount;
@@ -220,11 +220,11 @@ final class TopUpRequests {
       if (!generation.complete && generation.need.towerDueUs != Times.NEVER_US) {
         return false;
       }
-      dueUs = Math.max(dueUs, ladder.getSilentAtUs(generation));
+      dueUs = Math.max(dueUs, escalation.getSilentAtUs(generation));
     }
     long answerUs = Math.max(dueUs, timer.getNowUs()) + timeoutUs;
     return (isReceptionWeak() || answerUs < getHalfTimeUs(oldest))
-        && answerUs < ladder.getTowerStepUs(oldest.deadlineUs, getLeadUs(), false)
+        && answerUs < escalation.getTowerStepUs(oldest.deadlineUs, getLeadUs(), false)
         && timer.pollDeadline(dueUs);
   }
 
@@ -235,7 +235,7 @@ final class TopUpRequests {
     List<GenerationState> requested = new ArrayList<>();
     for (NeededSegment need : needs.subList(0, batch.segmentCount)) {
       for (GenerationState generation : need.segment.generations) {
-        if (!generation.complete && ladder.pollUntimedRequest(generation.need)) {
+        if (!generation.complete && escalation.pollUntimedRequest(generation.need)) {
           requested.add(generation);
         }
       }
@@ -246,13 +246,13 @@ final class TopUpRequests {
   /**
    * Returns the batch with the fewest symbols that completes at least {@code dueCount} segments.
    * The surplus of a later segment's windows counts only once it is complete too. If no later
-   * frames will make up for them, it also covers all finished segments, so that the slot is held
+   * frames will make up for them, it also covers all finished segments, so that the permit is held
    * once.
    */
   private Batch planBatch(int dueCount) {
     int minCount = dueCount;
     while (minCount < needs.size()
-        && (isReceptionWeak() || !ladder.getBudget().isClosed())
+        && (isReceptionWeak() || !escalation.getBudget().isClosed())
         && needs.get(minCount).segment.isMostlyHeld()
         && timer.getNowUs() > getEarlyStartUs(needs.get(minCount))) {
       minCount++;
@@ -302,7 +302,7 @@ final class TopUpRequests {
           if (count > 0
               && (needed
                   || (batch.blockers.contains(generation)
-                      && ladder.pollUntimedRequest(generation.need)))) {
+                      && escalation.pollUntimedRequest(generation.need)))) {
             deficits.add(new Deficit(generation.info.id(), count));
           }
           if (needed && !early) {

@@ -18,7 +18,7 @@ final class ClipStartRule {
   /** The time for the repair rounds that complete a segment. */
   private static final long REPAIR_ALLOWANCE_US = 700_000;
 
-  /** Without feedback, a phone waits for silence, for a downloader slot and for the edge. */
+  /** Without feedback, a phone waits for silence, for a downloader permit and for the edge. */
   private static final long TOP_UP_ALLOWANCE_US = 1_100_000;
 
   /** The share of a segment that those rounds supply. */

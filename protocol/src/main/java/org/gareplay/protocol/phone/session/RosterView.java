@@ -202,7 +202,7 @@ final class RosterView {
   }
 
   /** Returns how many listed senders are suspect or overdue. */
-  long countDoubtfulSenders(long nowUs) {
+  long countSuspectedSenders(long nowUs) {
     return sendersById.values().stream()
         .filter(
             sender ->

@@ -153,7 +153,7 @@ final class SenderMonitor {
 
   /** Returns whether each loss can get a standby. Otherwise a start is for no particular one. */
   boolean hasEnoughStandbys() {
-    return view == null || view.countDoubtfulSenders(timer.getNowUs()) <= standbyIds.size();
+    return view == null || view.countSuspectedSenders(timer.getNowUs()) <= standbyIds.size();
   }
 
   /** Returns for how long the radio has received nothing. */

@@ -156,7 +156,7 @@ public final class StatusReporter {
 
   private long getRoleIntervalUs() {
     if (playout.isAwaitingFeed() && !heads.isAudible()) {
-      // Only the answer can tell this phone that a feed has started, and it must do so in time.
+      // Only the answer can tell this phone that a stream has started, and it must do so in time.
       return Math.max(400_000, 600L * records.getDirectory().playoutDelayMs());
     }
     // Behind a queue, a head would learn too late that its edge has restarted and forgotten it.

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Requests wait for the only downloader slot that is open to them. */
+/** Requests wait for the only downloader permit that is open to them. */
 class DirectDownloadsTest {
   private static final long TICK_US = 20_000;
 
@@ -47,14 +47,14 @@ class DirectDownloadsTest {
   private final TestSegment live = storeSegment(LIVE_ID, 40_000);
 
   @BeforeEach
-  void closeSlots() {
+  void closePermits() {
     catalogue.addRecord(network.origin.publishDirectory(false));
     setDirectMbps(100);
     downloaders.setLimits(0, 0);
   }
 
   @Test
-  void shouldGiveFreeSlotToCheapestRescue() {
+  void shouldGiveFreePermitToSmallestRequest() {
     addRequest(0, live, 9);
     addRequest(1, live, 2);
     addRequest(2, live, 5);
@@ -63,7 +63,7 @@ class DirectDownloadsTest {
   }
 
   @Test
-  void shouldGiveFreeSlotToLiveVideoBeforeCheaperSavedVideo() {
+  void shouldGiveFreePermitToLiveVideoBeforeCheaperSavedVideo() {
     TestSegment saved = storeClip(1).get(0);
     addRequest(0, saved, 1);
     addRequest(1, live, 9);
@@ -72,9 +72,9 @@ class DirectDownloadsTest {
   }
 
   @Test
-  void shouldGrantEarlyRequestsHalfOfTheSlotsAndNeverQueueThem() {
-    double slotCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
-    downloaders.setLimits(slotCount, slotCount);
+  void shouldGrantEarlyRequestsHalfOfThePermitsAndNeverQueueThem() {
+    double permitCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
+    downloaders.setLimits(permitCount, permitCount);
     UplinkMessage.SymbolRequest request = createRequest(live, 1, 2);
     for (int phoneId = 0; phoneId < 3; phoneId++) {
       downloads.addRequest(
@@ -83,11 +83,11 @@ class DirectDownloadsTest {
           new UplinkMessage.SymbolRequest(request.segment(), request.deficits(), true));
     }
     downloads.serveRequests(nowUs + TICK_US, false);
-    assertThat(downloaders.holdsSlot(1)).isTrue();
-    assertThat(downloaders.holdsSlot(2)).isFalse();
+    assertThat(downloaders.holdsPermit(1)).isTrue();
+    assertThat(downloaders.holdsPermit(2)).isFalse();
 
     addRequest(2, live, 2);
-    assertThat(downloaders.holdsSlot(2)).isTrue();
+    assertThat(downloaders.holdsPermit(2)).isTrue();
   }
 
   @Test
@@ -101,22 +101,22 @@ class DirectDownloadsTest {
         TestHeads.createSession(1),
         new UplinkMessage.SymbolRequest(request.segment(), request.deficits(), true));
 
-    assertThat(downloaders.holdsSlot(1)).isTrue();
+    assertThat(downloaders.holdsPermit(1)).isTrue();
   }
 
   @Test
-  void shouldKeepASlotFromClipsForLiveVideo() {
-    double slotCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
-    downloaders.setLimits(slotCount, slotCount);
+  void shouldKeepAPermitFromClipsForLiveVideo() {
+    double permitCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
+    downloaders.setLimits(permitCount, permitCount);
     TestSegment saved = storeClip(1).get(0);
     for (int phoneId = 0; phoneId < 3; phoneId++) {
       addRequest(phoneId, saved, 1);
     }
     downloads.serveRequests(nowUs + TICK_US, false);
-    assertThat(downloaders.countBurstSlots()).isEqualTo(2);
+    assertThat(downloaders.countBurstPermits()).isEqualTo(2);
 
     addRequest(2, live, 2);
-    assertThat(downloaders.countBurstSlots()).isEqualTo(3);
+    assertThat(downloaders.countBurstPermits()).isEqualTo(3);
   }
 
   @Test
@@ -217,7 +217,7 @@ class DirectDownloadsTest {
   }
 
   @Test
-  void shouldPassOnlySlotBetweenLongRecoveries() {
+  void shouldPassOnlyPermitBetweenLongRecoveries() {
     List<Long> byteCounts = recoverForTenSeconds(2, 1.5 / DownloaderBudget.getOptionalLimit(1), 0);
 
     assertThat(byteCounts).allMatch(byteCount -> byteCount > 1_000_000);
@@ -318,30 +318,30 @@ class DirectDownloadsTest {
   }
 
   @Test
-  void shouldLeaveSlotToHeadOfSlowRecovery() {
+  void shouldLeavePermitToHeadOfSlowRecovery() {
     downloads.setSlowRecoveries(List.of(0), 1);
 
     assertThat(recoverForTenSeconds(2, 1.5 / DownloaderBudget.getOptionalLimit(1), 0))
         .containsOnly(0L);
-    assertThat(downloads.needsRecoverySlot(nowUs + 20 * SECOND_US)).isFalse();
-    assertThat(downloads.needsRecoverySlot(nowUs + 41 * SECOND_US)).isTrue();
+    assertThat(downloads.needsRecoveryPermit(nowUs + 20 * SECOND_US)).isFalse();
+    assertThat(downloads.needsRecoveryPermit(nowUs + 41 * SECOND_US)).isTrue();
   }
 
   @Test
-  void shouldKeepSlotForRecoveryOutsideSlowBlocks() {
+  void shouldKeepPermitForRecoveryOutsideSlowBlocks() {
     downloads.setSlowRecoveries(List.of(1), 0);
 
     assertThat(recoverForTenSeconds(1, 10, 0)).allMatch(byteCount -> byteCount > 1_000_000);
-    assertThat(downloads.needsRecoverySlot(nowUs + 20 * SECOND_US)).isTrue();
+    assertThat(downloads.needsRecoveryPermit(nowUs + 20 * SECOND_US)).isTrue();
   }
 
   /** Returns the bytes that each phone gets if it keeps asking for missed live segments. */
-  private List<Long> recoverForTenSeconds(int phoneCount, double slotCount, double stripeMbps) {
+  private List<Long> recoverForTenSeconds(int phoneCount, double permitCount, double stripeMbps) {
     List<TestSegment> missed =
         Stream.generate(() -> storeSegment(LIVE_ID, 200_000)).limit(5).toList();
     List<Session> sessions =
         IntStream.range(0, phoneCount).mapToObj(TestHeads::createSession).toList();
-    downloaders.setLimits(slotCount, slotCount);
+    downloaders.setLimits(permitCount, permitCount);
     long startUs = nowUs + 10 * SECOND_US;
     for (long timeUs = startUs; timeUs < startUs + 10 * SECOND_US; timeUs += TICK_US) {
       for (Session session : sessions) {
@@ -373,9 +373,9 @@ class DirectDownloadsTest {
     assertThat(getDownloadedBytes()).isEqualTo(3L * saved.getGeneration(1).getSymbolBytes());
   }
 
-  /** Of 2.3 slots a head holds one, and a second reaches into the reserved sixth. */
+  /** Of 2.3 permits a head holds one, and a second reaches into the reserved sixth. */
   @Test
-  void shouldGiveReservedSlotToOneSavedDownloadThatHasWaited() {
+  void shouldGiveReservedPermitToOneSavedDownloadThatHasWaited() {
     TestSegment saved = storeClip(1).get(0);
     downloaders.setLimits(2.3, 2.3);
     downloaders.beginDownload(99);
@@ -390,17 +390,17 @@ class DirectDownloadsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldKeepSlotOfPhoneThatBecameHeadWhileItsRequestWaited(boolean saved) {
+  void shouldKeepPermitOfPhoneThatBecameHeadWhileItsRequestWaited(boolean saved) {
     addRequest(0, saved ? storeClip(1).get(0) : live, 1);
     downloaders.beginDownload(0);
 
     assertThat(serveRequests(10_000, false)).containsExactly(0);
     downloaders.expireDownloaders(nowUs + 60 * SECOND_US);
-    assertThat(downloaders.holdsSlot(0)).isTrue();
+    assertThat(downloaders.holdsPermit(0)).isTrue();
   }
 
   @Test
-  void shouldNotServeFormerHeadWithoutSlot() {
+  void shouldNotServeFormerHeadWithoutPermit() {
     downloaders.beginDownload(0);
     addRequest(0, storeClip(1).get(0), 1);
     downloaders.transferDownload(0);
@@ -447,10 +447,10 @@ class DirectDownloadsTest {
         List.of(new Deficit(segment.getGeneration(generationIndex).id(), symbolCount)));
   }
 
-  /** Opens one slot after {@code delayUs}, and returns the phones that have received symbols. */
+  /** Opens one permit after {@code delayUs}, and returns the phones that have received symbols. */
   private List<Integer> serveRequests(long delayUs, boolean congested) {
-    double slotCount = 1.5 / DownloaderBudget.getOptionalLimit(1);
-    downloaders.setLimits(slotCount, slotCount);
+    double permitCount = 1.5 / DownloaderBudget.getOptionalLimit(1);
+    downloaders.setLimits(permitCount, permitCount);
     downloads.serveRequests(nowUs + delayUs, congested);
     network.runFor(TestNetwork.TOWER_DELAY_US);
     return phones.stream()

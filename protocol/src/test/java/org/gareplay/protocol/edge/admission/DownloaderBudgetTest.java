@@ -17,61 +17,61 @@ class DownloaderBudgetTest {
   private final DownloaderBudget budget = new DownloaderBudget();
 
   @BeforeEach
-  void fillOnlySlot() {
+  void fillOnlyPermit() {
     budget.setLimits(1, 1);
     budget.beginDownload(HEAD_ID);
   }
 
-  private boolean isSlotFree(long nowUs) {
+  private boolean isPermitFree(long nowUs) {
     budget.expireDownloaders(nowUs);
     return budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.ADOPTED_HEAD);
   }
 
   @Test
-  void shouldReleaseSlotOneSecondLessShortestRoundTripAfterConfirmation() {
+  void shouldReleasePermitOneSecondLessShortestRoundTripAfterConfirmation() {
     long roundTripUs = 200_000;
     budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - roundTripUs);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, ENDED_AT_US - 1)).isTrue();
     assertThat(budget.recordContact(ENDED_AT_US + 3 * SECOND_US, HEAD_ID, ENDED_AT_US)).isFalse();
 
-    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US - roundTripUs - 1)).isFalse();
-    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US - roundTripUs)).isTrue();
+    assertThat(isPermitFree(ENDED_AT_US + 4 * SECOND_US - roundTripUs - 1)).isFalse();
+    assertThat(isPermitFree(ENDED_AT_US + 4 * SECOND_US - roundTripUs)).isTrue();
   }
 
   @Test
-  void shouldReleaseSlotAtMost400MsEarlyAfterSlowRoundTrips() {
+  void shouldReleasePermitAtMost400MsEarlyAfterSlowRoundTrips() {
     long releaseTimeUs = ENDED_AT_US + 4 * SECOND_US - 400_000;
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, ENDED_AT_US - 1)).isTrue();
     assertThat(budget.recordContact(ENDED_AT_US + 3 * SECOND_US, HEAD_ID, ENDED_AT_US)).isFalse();
 
-    assertThat(isSlotFree(releaseTimeUs - 1)).isFalse();
-    assertThat(isSlotFree(releaseTimeUs)).isTrue();
+    assertThat(isPermitFree(releaseTimeUs - 1)).isFalse();
+    assertThat(isPermitFree(releaseTimeUs)).isTrue();
   }
 
   @Test
-  void shouldReleaseSlotOfSilentHeadOnlyAfterPromptRoundTrip() {
+  void shouldReleasePermitOfSilentHeadOnlyAfterPromptRoundTrip() {
     long nowUs = ENDED_AT_US + 2 * SECOND_US;
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
     budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - 1);
     budget.recordContact(nowUs, OTHER_ID, ENDED_AT_US);
-    assertThat(isSlotFree(nowUs)).isFalse();
+    assertThat(isPermitFree(nowUs)).isFalse();
 
     budget.recordContact(nowUs, OTHER_ID, nowUs - 50_000);
-    assertThat(isSlotFree(nowUs)).isTrue();
+    assertThat(isPermitFree(nowUs)).isTrue();
   }
 
   @Test
-  void shouldKeepSlotOfHeadThatAnswersAfterStall() {
+  void shouldKeepPermitOfHeadThatAnswersAfterStall() {
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
     budget.recordContact(ENDED_AT_US + 50_000, OTHER_ID, ENDED_AT_US);
-    assertThat(isSlotFree(ENDED_AT_US + SECOND_US)).isFalse();
+    assertThat(isPermitFree(ENDED_AT_US + SECOND_US)).isFalse();
 
     assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, 0)).isTrue();
-    assertThat(isSlotFree(ENDED_AT_US + 3 * SECOND_US)).isFalse();
+    assertThat(isPermitFree(ENDED_AT_US + 3 * SECOND_US)).isFalse();
   }
 
   @ParameterizedTest
@@ -81,18 +81,18 @@ class DownloaderBudgetTest {
     assertThat(budget.recordContact(ENDED_AT_US, HEAD_ID, reportedAtUs)).isTrue();
     budget.recordContact(ENDED_AT_US + 50_000, HEAD_ID, ENDED_AT_US);
 
-    assertThat(isSlotFree(ENDED_AT_US + SECOND_US - 1)).isFalse();
-    assertThat(isSlotFree(ENDED_AT_US + SECOND_US)).isTrue();
+    assertThat(isPermitFree(ENDED_AT_US + SECOND_US - 1)).isFalse();
+    assertThat(isPermitFree(ENDED_AT_US + SECOND_US)).isTrue();
   }
 
   @Test
-  void shouldKeepSlotUntilLastOfOverlappingDownloadsEnds() {
+  void shouldKeepPermitUntilLastOfOverlappingDownloadsEnds() {
     budget.beginDownload(HEAD_ID);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    assertThat(isSlotFree(2 * ENDED_AT_US)).isFalse();
+    assertThat(isPermitFree(2 * ENDED_AT_US)).isFalse();
 
     budget.endDownload(2 * ENDED_AT_US, HEAD_ID);
-    assertThat(isSlotFree(3 * ENDED_AT_US)).isTrue();
+    assertThat(isPermitFree(3 * ENDED_AT_US)).isTrue();
   }
 
   @Test

@@ -162,7 +162,7 @@ class RateControlTest {
   }
 
   @Test
-  void shouldIgnoreTopUpsThatLeaveSlotsFree() {
+  void shouldIgnoreTopUpsThatLeavePermitsFree() {
     setPhones(
         1, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, false, false), SUFFICIENT_SHARE);
 

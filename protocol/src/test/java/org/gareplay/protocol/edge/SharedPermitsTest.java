@@ -12,8 +12,8 @@ import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
 
-/** Two blocks at different edges share the 18.75 usable downloader slots of one sector. */
-class SharedSlotsTest {
+/** Two blocks at different edges share the 18.75 usable downloader permits of one sector. */
+class SharedPermitsTest {
   private final TestNetwork network =
       new TestNetwork(new VenueMap(TestMaps.createGrid(2, 2, 10), 2));
 
@@ -24,7 +24,7 @@ class SharedSlotsTest {
   }
 
   @Test
-  void shouldLendSpareSlotsToACrowdThatRecoversAndRemoveNoHead() {
+  void shouldLendSparePermitsToACrowdThatRecoversAndRemoveNoHead() {
     List<TestPhone> crowd = addPhones(0, 12);
     addPhones(1, 24);
     for (int index = 0; index < 8; index++) {
@@ -43,7 +43,7 @@ class SharedSlotsTest {
     recovering.forEach(TestPhone::clearTraffic);
     network.runFor(SECOND_US);
 
-    // The block's own share of 6.65 slots leaves two beside its three heads.
+    // The block's own share of 6.65 permits leaves two beside its three heads.
     assertThat(recovering)
         .filteredOn(phone -> phone.getTowerVideoBytes() > 0)
         .hasSizeGreaterThanOrEqualTo(4);

@@ -14,7 +14,7 @@ import org.gareplay.protocol.time.Times;
  * Times the steps by which a {@link Need} escalates: the nearest heads, more heads, members, the
  * edge. See journal/acquisition-ladder.md.
  */
-public final class Ladder {
+public final class RepairEscalation {
   /** A request has stalled if it leaves more than this share of the deficit. */
   private static final double STALL_SHARE = 0.7;
 
@@ -24,7 +24,7 @@ public final class Ladder {
   /** Answers get more frames and a slower rate with each stall, up to this many. */
   public static final int MAX_ESCALATED_STALL_COUNT = 4;
 
-  /** Requests to the edge are spread over this share of the playout delay, to share its slots. */
+  /** Requests to the edge are spread over this share of the playout delay, to share its permits. */
   private static final double STAGGER_SHARE = 0.3;
 
   /** Four deviations of the round trip on the most variable towers, without their stalls. */
@@ -40,13 +40,13 @@ public final class Ladder {
   private static final long MAX_RETRY_BACKOFF_US = 30_000;
 
   /**
-   * A request to the edge can wait for a slot during this share of the playout delay. Feedback has
-   * long finished by then.
+   * A request to the edge can wait for a permit during this share of the playout delay. Feedback
+   * has long finished by then.
    */
-  private static final double SLOT_WAIT_SHARE = 0.1;
+  private static final double PERMIT_WAIT_SHARE = 0.1;
 
   /** The same where windows repair until the request: 200 ms more halve the top-ups. */
-  private static final double WINDOW_SLOT_WAIT_SHARE = 0.025;
+  private static final double WINDOW_PERMIT_WAIT_SHARE = 0.025;
 
   private final LocalTimer timer;
 
@@ -60,7 +60,7 @@ public final class Ladder {
   /** This phone's position, between 0 and 1, among those that ask the edge. */
   private final double stagger;
 
-  public Ladder(
+  public RepairEscalation(
       LocalTimer timer,
       SplittableRandom random,
       Locality locality,
@@ -199,8 +199,8 @@ public final class Ladder {
 
     double waitShare =
         stalled
-            ? SLOT_WAIT_SHARE + stagger * STAGGER_SHARE
-            : areWindowsRepairing() ? WINDOW_SLOT_WAIT_SHARE : SLOT_WAIT_SHARE;
+            ? PERMIT_WAIT_SHARE + stagger * STAGGER_SHARE
+            : areWindowsRepairing() ? WINDOW_PERMIT_WAIT_SHARE : PERMIT_WAIT_SHARE;
     return deadlineUs
         - getTowerTimeoutUs()
         - transferUs

@@ -9,10 +9,10 @@ import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.junit.jupiter.api.Test;
 
-/** Of 2.25 downloader slots, the head holds one and a remote group's supplier the other. */
-class SupplierSlotTest {
+/** Of 2.25 downloader permits, the head holds one and a remote group's supplier the other. */
+class SupplierPermitTest {
   @Test
-  void shouldYieldLastSlotToRecoveryAndThenResume() {
+  void shouldYieldLastPermitToRecoveryAndThenResume() {
     TestNetwork network = new TestNetwork();
     TestEdge edge = network.edges.get(0);
     edge.setCapacity(TestNetwork.RADIO, 100, 3);
