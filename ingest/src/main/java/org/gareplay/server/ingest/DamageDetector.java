@@ -15,34 +15,49 @@ final class DamageDetector {
   /** The resampler can emit a block after the last frame. */
   private static final int MAX_SOUND_DELAY = 2;
 
+  /** In a cut frame, a parser can find false frames, of which a few decode. */
+  private static final int MIN_START_SOUND_COUNT = 4;
+
   /** The state of one medium in the current process. */
   private static final class Medium {
-    private boolean started;
+    private final int minStartFrameCount;
+    private long frameCount;
     private int reportCount;
     private int remainingFrameCount;
 
+    /** Reports count after {@code minStartFrameCount} consecutive frames without one. */
+    Medium(int minStartFrameCount) {
+      this.minStartFrameCount = minStartFrameCount;
+    }
+
+    boolean hasStarted() {
+      return frameCount >= minStartFrameCount;
+    }
+
     /** Returns whether this frame proves that a reported one was not the last. */
     boolean addFrame() {
-      started = true;
+      frameCount++;
       return reportCount > 0 && --remainingFrameCount < 0;
     }
 
     /** At most {@code maxFrameDelay} frames follow a report on the last one. */
     void addReport(int maxFrameDelay) {
-      if (started && reportCount++ == 0) {
+      if (!hasStarted()) {
+        frameCount = 0;
+      } else if (reportCount++ == 0) {
         remainingFrameCount = maxFrameDelay;
       }
     }
   }
 
-  private Medium video = new Medium();
-  private Medium audio = new Medium();
+  private Medium video = new Medium(1);
+  private Medium audio = new Medium(MIN_START_SOUND_COUNT);
   private boolean startConcealed;
   private boolean damaged;
 
   void startProcess() {
-    video = new Medium();
-    audio = new Medium();
+    video = new Medium(1);
+    audio = new Medium(MIN_START_SOUND_COUNT);
     startConcealed = false;
   }
 
@@ -53,7 +68,7 @@ final class DamageDetector {
       damaged |= audio.addFrame();
     } else if (event instanceof DecoderLog.IncompletePicture report) {
       // The first pictures of an open group rightly lack a reference.
-      startConcealed |= report.concealed() && !video.started;
+      startConcealed |= report.concealed() && !video.hasStarted();
       video.addReport(MAX_REORDERING_DELAY + (report.frameThreads() ? MAX_FRAME_THREAD_COUNT : 0));
     } else if (event instanceof DecoderLog.DecodingError error && error.audio()) {
       audio.addReport(MAX_SOUND_DELAY);

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DamageDetectorTest {
   /**
    * In {@code events}, P is a picture, C a concealment in H.264, M one in MPEG-2, and R a missing
-   * reference.
+   * reference. S is a frame of sound, and E an error in one.
    */
   @ParameterizedTest
   @CsvSource({
@@ -20,7 +20,9 @@ class DamageDetectorTest {
     "PCPCP,true,false,true",
     "PCPPPPP,false,false,false",
     "PMPPPP,false,false,false",
-    "PMPPPPP,false,false,true"
+    "PMPPPPP,false,false,true",
+    "SESSESSSSS,false,false,false",
+    "SSSSESSS,false,false,true"
   })
   void ignoresOnlyReportsThatACutExplains(
       String events, boolean wholeStart, boolean wholeEnd, boolean expectedDamaged) {
@@ -28,9 +30,13 @@ class DamageDetectorTest {
 
     for (int event : events.chars().toArray()) {
       detector.addEvent(
-          event == 'P'
-              ? new DecoderLog.Picture(0, ColourSpace.fromTags("yuv420p", true, "", "", ""), 30)
-              : new DecoderLog.IncompletePicture(event != 'R', event != 'M'));
+          switch (event) {
+            case 'P' ->
+                new DecoderLog.Picture(0, ColourSpace.fromTags("yuv420p", true, "", "", ""), 30);
+            case 'S' -> new DecoderLog.Sound(0, 1152);
+            case 'E' -> new DecoderLog.DecodingError(/* audio= */ true);
+            default -> new DecoderLog.IncompletePicture(event != 'R', event != 'M');
+          });
     }
     detector.endProcess(wholeStart, wholeEnd);
 
