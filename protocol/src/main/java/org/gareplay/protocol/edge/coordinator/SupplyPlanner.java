@@ -11,12 +11,6 @@ final class SupplyPlanner {
   /** Where the median phone gets this share of the frames, nearly all senders hear each other. */
   private static final double SHARED_MEDIUM_SHARE = 0.55;
 
-  /**
-   * The share of its frames that a head in range receives. Heads recode what they hold, so the
-   * slots in range must together carry a copy, but no head need receive all of it.
-   */
-  private static final double LINK_DELIVERY = 0.55;
-
   /** A copy reaches the air in time although a third of the stripes are late. */
   private static final double MIN_SUPPLY_RATIO = 1.5;
 
@@ -84,7 +78,8 @@ final class SupplyPlanner {
       ZoneSchedule zone, RadioLoad load, double towerKbps, boolean shared) {
     double overheardRatio = OVERHEARD_SURPLUS / zone.delivery().blockShare();
     double minRatio =
-        Math.min(overheardRatio, Math.max(MIN_SUPPLY_RATIO, LINK_DELIVERY * overheardRatio));
+        Math.min(
+            overheardRatio, Math.max(MIN_SUPPLY_RATIO, OVERHEARD_SURPLUS / zone.getInRangeShare()));
     // towerKbps is the bitrate that the tower carries at the previous ratio.
     double cheapRatio = CHEAP_TOWER_SHARE * towerKbps * zone.load().supplyRatio() / load.kbps;
     return Math.min(

@@ -21,6 +21,9 @@ public record ZoneSchedule(
     Delivery delivery,
     RadioController controller,
     Load load) {
+  /** The share of its frames that a head in range receives. */
+  private static final double LINK_DELIVERY = 0.55;
+
   /**
    * One block's part of the schedule. An empty block shares a slot with its nearest neighbour, so
    * that its first head can start at once.
@@ -60,6 +63,19 @@ public record ZoneSchedule(
   /** Returns the copies of the video that {@code block} needs from the tower. */
   public double getSupplyShare(Block block) {
     return Math.min(1, load.supplyRatio() * getSlotShare(block));
+  }
+
+  /**
+   * Returns the share of the round that is in range of a weak block. Heads recode what they hold,
+   * so these slots must together carry a copy, but no head need receive all of it.
+   */
+  public double getInRangeShare() {
+    double share = delivery.blockShare() / LINK_DELIVERY;
+    long blockCount = Math.max(1, blocks.stream().filter(Block::occupied).count());
+    // A part of a block is as likely to be a good link to the others, and none to that one.
+    return hasSpatialReuse()
+        ? share
+        : Math.min(share, Math.max(1, Math.floor(share * blockCount)) / blockCount);
   }
 
   /** Returns whether some occupied blocks transmit at the same time. */

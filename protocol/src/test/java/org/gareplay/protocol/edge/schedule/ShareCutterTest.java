@@ -83,11 +83,13 @@ class ShareCutterTest {
     return (double) share.symbols().size() / info.getSymbolCount();
   }
 
-  @Test
-  void shouldTrimTheSupplyOfAStandAndKeepItsFrames() {
-    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(4, 2, 7));
+  @ParameterizedTest
+  @CsvSource({"4, 0.6, 1.5, 1.15", "4, 0.35, 2.3, 2.3", "2, 0.4, 2, 2"})
+  void shouldSupplyACopyToTheBlocksInRangeEvenWhenTrimmed(
+      int blockCount, double deliveryShare, double expectedCopies, double expectedTrimmedCopies) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(blockCount, 2, 7));
     venue.towerKbps = block -> 2000;
-    venue.setDelivery(0.5);
+    venue.setDelivery(deliveryShare);
     venue.runFor(10 * SECOND_US);
     ZoneSchedule zone = venue.getSchedule().getZone(0);
     ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
@@ -106,8 +108,9 @@ class ShareCutterTest {
     Share trimmed = cutter.trimSupply(share, part);
 
     double copySymbolCount = info.getSymbolCount() * part.getSlotShare();
-    assertThat(share.symbols().size() / copySymbolCount).isGreaterThan(1.45);
-    assertThat(trimmed.symbols().size() / copySymbolCount).isBetween(1.1, 1.3);
+    assertThat(share.symbols().size() / copySymbolCount).isCloseTo(expectedCopies, within(0.1));
+    assertThat(trimmed.symbols().size() / copySymbolCount)
+        .isCloseTo(expectedTrimmedCopies, within(0.1));
     assertThat(trimmed.symbols().size() + trimmed.recodedCount())
         .isEqualTo(share.symbols().size() + share.recodedCount());
   }
