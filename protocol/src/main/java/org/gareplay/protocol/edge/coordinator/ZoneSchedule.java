@@ -69,7 +69,7 @@ public record ZoneSchedule(
    * Returns the share of the round that is in range of a weak block. Heads recode what they hold,
    * so these slots must together carry a copy, but no head need receive all of it.
    */
-  public double getInRangeShare() {
+  double getInRangeShare() {
     double share = delivery.blockShare() / LINK_DELIVERY;
     long blockCount = Math.max(1, blocks.stream().filter(Block::occupied).count());
     // A part of a block is as likely to be a good link to the others, and none to that one.

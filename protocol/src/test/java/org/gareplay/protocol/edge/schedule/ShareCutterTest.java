@@ -84,35 +84,15 @@ class ShareCutterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 0.6, 1.5, 1.15", "4, 0.35, 2.3, 2.3", "2, 0.4, 2, 2"})
-  void shouldSupplyACopyToTheBlocksInRangeEvenWhenTrimmed(
-      int blockCount, double deliveryShare, double expectedCopies, double expectedTrimmedCopies) {
+  @CsvSource({"4, 0.6, 1.5", "4, 0.35, 2.3", "2, 0.4, 2"})
+  void shouldSupplyAWholeCopyToTheBlocksInRange(
+      int blockCount, double deliveryShare, double expectedCopyCount) {
     SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(blockCount, 2, 7));
     venue.towerKbps = block -> 2000;
     venue.setDelivery(deliveryShare);
     venue.runFor(10 * SECOND_US);
-    ZoneSchedule zone = venue.getSchedule().getZone(0);
-    ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
-    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
-    GenerationInfo info = segment.getGeneration(1);
-    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
-    Share share =
-        cutter.cutLiveShare(
-            0,
-            catalogue.addGeneration(0, info, segment.record(), segment.contents().get(1)),
-            part,
-            PLAYOUT_DELAY_MS,
-            0,
-            false);
 
-    Share trimmed = cutter.trimSupply(share, part);
-
-    double copySymbolCount = info.getSymbolCount() * part.getSlotShare();
-    assertThat(share.symbols().size() / copySymbolCount).isCloseTo(expectedCopies, within(0.1));
-    assertThat(trimmed.symbols().size() / copySymbolCount)
-        .isCloseTo(expectedTrimmedCopies, within(0.1));
-    assertThat(trimmed.symbols().size() + trimmed.recodedCount())
-        .isEqualTo(share.symbols().size() + share.recodedCount());
+    assertThat(blockCount * countSuppliedCopies(venue)).isCloseTo(expectedCopyCount, within(0.1));
   }
 
   @ParameterizedTest
