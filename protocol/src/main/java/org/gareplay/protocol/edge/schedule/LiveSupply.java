@@ -117,7 +117,11 @@ final class LiveSupply {
     behind = false;
     if (startedAtUs == Times.FOREVER_US) {
       // Catching up takes the spare airtime; without enough, all later video would be late too.
-      double share = Math.max(MIN_CATCH_UP_SHARE, 1 - part.zone().load().airtimeDemand());
+      // A cluster from another edge catches up in any case: a gap freezes the rest of its group.
+      double share =
+          roster.getHandedOverAtUs() != Times.NEVER_US
+              ? 1
+              : Math.max(MIN_CATCH_UP_SHARE, 1 - part.zone().load().airtimeDemand());
       startedAtUs =
           Math.max(
               roster.getHandedOverAtUs(),
