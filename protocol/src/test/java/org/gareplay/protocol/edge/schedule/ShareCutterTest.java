@@ -84,6 +84,34 @@ class ShareCutterTest {
   }
 
   @Test
+  void shouldTrimTheSupplyOfAStandAndKeepItsFrames() {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(4, 2, 7));
+    venue.setDelivery(0.6);
+    venue.runFor(10 * SECOND_US);
+    ZoneSchedule zone = venue.getSchedule().getZone(0);
+    ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
+    GenerationInfo info = segment.getGeneration(1);
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+    Share share =
+        cutter.cutLiveShare(
+            0,
+            catalogue.addGeneration(0, info, segment.record(), segment.contents().get(1)),
+            part,
+            PLAYOUT_DELAY_MS,
+            0,
+            false);
+
+    Share trimmed = cutter.trimSupply(share, part);
+
+    double copySymbolCount = info.getSymbolCount() * part.getSlotShare();
+    assertThat(share.symbols().size() / copySymbolCount).isGreaterThan(1.45);
+    assertThat(trimmed.symbols().size() / copySymbolCount).isBetween(1.1, 1.3);
+    assertThat(trimmed.symbols().size() + trimmed.recodedCount())
+        .isEqualTo(share.symbols().size() + share.recodedCount());
+  }
+
+  @Test
   void shouldNotSpanSegmentThatWasNotRelayed() {
     assertThat(listSpans(10, false, 2)).containsOnly(1, 2);
   }

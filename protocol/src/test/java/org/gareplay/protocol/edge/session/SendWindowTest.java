@@ -36,6 +36,16 @@ class SendWindowTest {
   }
 
   @Test
+  void shouldUseAnAssumedCapacityOnlyUntilAQueueMeasuresIt() {
+    window.assumeCapacity(8000);
+    transferBytes(20_000, ROUND_TRIP_US, false);
+    assertThat(window.getLimitBytes()).isEqualTo(8_000_000 / 8 * INTERVAL_US / SECOND_US);
+
+    transferBytes(20_000, ROUND_TRIP_US, true);
+    assertThat(window.getLimitBytes()).isEqualTo(40_000);
+  }
+
+  @Test
   void shouldCountBytesUntilTheirSessionConfirmsThem() {
     Session other = TestHeads.createSession(1);
     window.addTransfer(nowUs, session, 1000);
