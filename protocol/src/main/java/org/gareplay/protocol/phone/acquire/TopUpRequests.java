@@ -317,6 +317,7 @@ final class TopUpRequests {
               limitLength(ownDeficits),
               early,
               false));
+      edge.pingSilentEdge();
     }
   }
 

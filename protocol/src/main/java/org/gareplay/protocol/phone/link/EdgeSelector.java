@@ -30,6 +30,9 @@ public final class EdgeSelector {
   /** A member notices a failed edge with its next status, on average after this long anyway. */
   private static final long CONNECT_TIMEOUT_US = 5_000_000;
 
+  /** A member that needs video from its edge pings it at most once in this time. */
+  private static final long MAX_SILENCE_US = FailoverBudget.LIMIT_US;
+
   private static final int NONE = Integer.MAX_VALUE;
 
   private final PhoneHost host;
@@ -144,6 +147,16 @@ public final class EdgeSelector {
                 || nowUs - heardAtUs > UplinkMessage.Heartbeat.STANDBY_INTERVAL_US);
     if ((probing || edgeId != getEdgeId(0)) && nowUs - probedAtUs >= PROBE_INTERVAL_US) {
       sendPings(false);
+    }
+  }
+
+  /**
+   * Pings the selected edge if it has been silent for long. A member would otherwise send its
+   * requests to a failed edge until its next status, because a refusal has no answer either.
+   */
+  public void pingSilentEdge() {
+    if (unansweredSinceUs == Times.FOREVER_US && timer.getNowUs() - heardAtUs > MAX_SILENCE_US) {
+      sendRequest(new UplinkMessage.Ping(timer.getNowUs(), true));
     }
   }
 
