@@ -18,6 +18,13 @@ public final class UtilityAllocator {
    */
   static final double RETENTION_WEIGHT = 0.25;
 
+  /**
+   * Each per cent of load above the safe one must add this many per cent of played bitrate. A
+   * camera with a twentieth of the audience adds less, and its load costs all viewers their motion
+   * when a head crashes or a push starts.
+   */
+  private static final double SLACK_PRICE = 0.22;
+
   /** The weight of one position in the list. All positions together weigh less than one phone. */
   private static final double POSITION_WEIGHT = 1e-6;
 
@@ -27,8 +34,13 @@ public final class UtilityAllocator {
    */
   private static final int BUCKET_COUNT = 1024;
 
-  /** A rendition for each demand up to one, as a linked list; {@code kbps} is above the floors. */
-  private record Selection(long kbps, double utility, int rendition, @Nullable Selection earlier) {}
+  /**
+   * A rendition for each demand up to one, as a linked list.
+   *
+   * @param kbps the load above the floors
+   * @param playedKbps the sum of audience times bitrate, with the retention weight
+   */
+  private record Selection(long kbps, double utility, double playedKbps, int rendition, @Nullable Selection earlier) {}
 
   private UtilityAllocator() {}
 
@@ -41,9 +53,18 @@ public final class UtilityAllocator {
    */
   public static int[] allocateRenditions(
       List<Demand> demands, int[] currentKbps, double capacityKbps) {
+    return allocateRenditions(demands, currentKbps, capacityKbps, capacityKbps);
+  }
+
+  /**
+   * Like {@link #allocateRenditions(List, int[], double)}, but exceeds {@code safeKbps} only as far
+   * as the played bitrate gains more than {@link #SLACK_PRICE}.
+   */
+  static int[] allocateRenditions(
+      List<Demand> demands, int[] currentKbps, double capacityKbps, double safeKbps) {
     int[] renditions = new int[demands.size()];
     long freeKbps = grantFloors(demands, (long) capacityKbps, renditions);
-    @Nullable Selection[] selections = {new Selection(0, 0, DECLINED, null)};
+    @Nullable Selection[] selections = {new Selection(0, 0, 0, DECLINED, null)};
     for (int index = 0; index < demands.size(); index++) {
       Demand demand = demands.get(index);
       double weight = demand.audience() + POSITION_WEIGHT * (demands.size() - index);
@@ -51,15 +72,33 @@ public final class UtilityAllocator {
           extendSelections(
               selections, demand, weight, renditions[index], currentKbps[index], freeKbps);
     }
-    Selection best = null;
-    for (Selection selection : selections) {
-      best = selection == null ? best : selection;
-    }
+    Selection best = selectBest(selections, (long) capacityKbps - freeKbps, safeKbps);
     for (int index = demands.size() - 1; best != null && index >= 0; index--) {
       renditions[index] = best.rendition;
       best = best.earlier;
     }
     return renditions;
+  }
+
+  /**
+   * Returns the selection with the highest utility, unless that exceeds {@code safeKbps} and a
+   * cheaper one plays nearly as much. The utility rises with the index of {@code selections}.
+   */
+  private static @Nullable Selection selectBest(
+      @Nullable Selection[] selections, long floorKbps, double safeKbps) {
+    Selection best = null;
+    double bestValue = 0;
+    for (Selection selection : selections) {
+      if (selection != null) {
+        double excessShare = Math.max(0, (floorKbps + selection.kbps) / Math.max(1, safeKbps) - 1);
+        double value = selection.playedKbps * (1 - SLACK_PRICE * excessShare);
+        if (best == null || excessShare == 0 || value > bestValue) {
+          best = selection;
+          bestValue = value;
+        }
+      }
+    }
+    return best;
   }
 
   /** Fills {@code renditions}, and returns the capacity that remains. */
@@ -100,8 +139,11 @@ public final class UtilityAllocator {
       if (floorRendition != DECLINED && (rendition == DECLINED || rendition > floorRendition)) {
         continue;
       }
-      int addedKbps = Math.max(0, demand.getKbps(rendition) - demand.getKbps(floorRendition));
-      double addedUtility = weight * getUtility(demand.getKbps(rendition), currentKbps);
+      int renditionKbps = demand.getKbps(rendition);
+      int addedKbps = Math.max(0, renditionKbps - demand.getKbps(floorRendition));
+      double addedUtility = weight * getUtility(renditionKbps, currentKbps);
+      double addedPlayedKbps =
+          weight * (renditionKbps + RETENTION_WEIGHT * Math.min(renditionKbps, currentKbps));
       for (Selection earlier : selections) {
         if (earlier != null && earlier.kbps + addedKbps <= freeKbps) {
           long kbps = earlier.kbps + addedKbps;
@@ -110,7 +152,7 @@ public final class UtilityAllocator {
           Selection rival = extended[bucket];
           if (rival == null || earlier.utility + addedUtility > rival.utility) {
             extended[bucket] =
-                new Selection(kbps, earlier.utility + addedUtility, rendition, earlier);
+                new Selection(kbps, earlier.utility + addedUtility, earlier.playedKbps + addedPlayedKbps, rendition, earlier);
           }
         }
       }

@@ -66,6 +66,15 @@ class StreamAllocatorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3, 6400, 2", "30, 6400, 1", "3, 8000, 1"})
+  void shouldSpendSlackOnlyOnALargeAudience(
+      int secondAudience, int capacityKbps, int expectedSecond) {
+    assertThat(allocate(capacityKbps, Map.of(1, 100, 2, secondAudience), LADDER, LADDER))
+        .map(Allocation::rendition)
+        .containsExactly(0, expectedSecond);
+  }
+
+  @ParameterizedTest
   @CsvSource({"4000, 12", "3600, 9", "3200, 6", "2000, 0", "0, 0"})
   void shouldShedGroupsWhoseBacklogWouldMissTheDeadline(int capacityKbps, int expectedWholeCount) {
     Allocation allocation = allocate(capacityKbps, Map.of(), StreamFormat.BASIC).get(0);
