@@ -91,6 +91,20 @@ class DirectDownloadsTest {
   }
 
   @Test
+  void shouldGrantAnEarlyRequestWhileAClipDownloads() {
+    downloaders.setLimits(10, 10);
+    addRequest(0, storeClip(1).get(0), 1);
+    UplinkMessage.SymbolRequest request = createRequest(live, 1, 2);
+
+    downloads.addRequest(
+        nowUs,
+        TestHeads.createSession(1),
+        new UplinkMessage.SymbolRequest(request.segment(), request.deficits(), true));
+
+    assertThat(downloaders.holdsSlot(1)).isTrue();
+  }
+
+  @Test
   void shouldKeepASlotFromClipsForLiveVideo() {
     double slotCount = 3.5 / DownloaderBudget.getOptionalLimit(1);
     downloaders.setLimits(slotCount, slotCount);
