@@ -86,7 +86,8 @@ class ShareCutterTest {
   @Test
   void shouldTrimTheSupplyOfAStandAndKeepItsFrames() {
     SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(4, 2, 7));
-    venue.setDelivery(0.6);
+    venue.towerKbps = block -> 2000;
+    venue.setDelivery(0.5);
     venue.runFor(10 * SECOND_US);
     ZoneSchedule zone = venue.getSchedule().getZone(0);
     ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
