@@ -40,7 +40,8 @@ public final class UtilityAllocator {
    * @param kbps the load above the floors
    * @param playedKbps the sum of audience times bitrate, with the retention weight
    */
-  private record Selection(long kbps, double utility, double playedKbps, int rendition, @Nullable Selection earlier) {}
+  private record Selection(
+      long kbps, double utility, double playedKbps, int rendition, @Nullable Selection earlier) {}
 
   private UtilityAllocator() {}
 
@@ -152,7 +153,12 @@ public final class UtilityAllocator {
           Selection rival = extended[bucket];
           if (rival == null || earlier.utility + addedUtility > rival.utility) {
             extended[bucket] =
-                new Selection(kbps, earlier.utility + addedUtility, earlier.playedKbps + addedPlayedKbps, rendition, earlier);
+                new Selection(
+                    kbps,
+                    earlier.utility + addedUtility,
+                    earlier.playedKbps + addedPlayedKbps,
+                    rendition,
+                    earlier);
           }
         }
       }
