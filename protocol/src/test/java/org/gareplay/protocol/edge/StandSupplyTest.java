@@ -42,6 +42,8 @@ class StandSupplyTest {
           .addPhone(network.createConfig(index / PHONES_PER_BLOCK, 16 << 20))
           .subscribeStream("live");
     }
+    // The move to another edge then takes about 700 ms, as on a real tower.
+    network.phones.forEach(phone -> phone.setTowerDelayUs(80_000));
     network.runFor(SECOND_US);
     publishSegments(15);
   }
