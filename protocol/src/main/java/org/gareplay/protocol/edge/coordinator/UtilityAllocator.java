@@ -28,7 +28,7 @@ public final class UtilityAllocator {
   private static final int BUCKET_COUNT = 1024;
 
   /** A rendition for each demand up to one, as a linked list; {@code kbps} is above the floors. */
-  private record Selection(long kbps, double utility, int rendition, @Nullable Selection earlier) {}
+  private record Selection(long kbps, double utility, double playedKbps, int rendition, @Nullable Selection earlier) {}
 
   private UtilityAllocator() {}
 
@@ -41,9 +41,14 @@ public final class UtilityAllocator {
    */
   public static int[] allocateRenditions(
       List<Demand> demands, int[] currentKbps, double capacityKbps) {
+    return allocateRenditions(demands, currentKbps, capacityKbps, kbps -> 1);
+  }
+
+  static int[] allocateRenditions(
+      List<Demand> demands, int[] currentKbps, double capacityKbps, java.util.function.DoubleUnaryOperator loadWeight) {
     int[] renditions = new int[demands.size()];
     long freeKbps = grantFloors(demands, (long) capacityKbps, renditions);
-    @Nullable Selection[] selections = {new Selection(0, 0, DECLINED, null)};
+    @Nullable Selection[] selections = {new Selection(0, 0, 0, DECLINED, null)};
     for (int index = 0; index < demands.size(); index++) {
       Demand demand = demands.get(index);
       double weight = demand.audience() + POSITION_WEIGHT * (demands.size() - index);
@@ -52,8 +57,14 @@ public final class UtilityAllocator {
               selections, demand, weight, renditions[index], currentKbps[index], freeKbps);
     }
     Selection best = null;
+    double bestUtility = -1;
+    long floorKbps = (long) capacityKbps - freeKbps;
     for (Selection selection : selections) {
-      best = selection == null ? best : selection;
+      double utility = selection == null ? -1 : selection.playedKbps * loadWeight.applyAsDouble((double) (floorKbps + selection.kbps));
+      if (utility > bestUtility) {
+        best = selection;
+        bestUtility = utility;
+      }
     }
     for (int index = demands.size() - 1; best != null && index >= 0; index--) {
       renditions[index] = best.rendition;
@@ -102,6 +113,7 @@ public final class UtilityAllocator {
       }
       int addedKbps = Math.max(0, demand.getKbps(rendition) - demand.getKbps(floorRendition));
       double addedUtility = weight * getUtility(demand.getKbps(rendition), currentKbps);
+      double addedPlayedKbps = weight * (demand.getKbps(rendition) + RETENTION_WEIGHT * Math.min(demand.getKbps(rendition), currentKbps));
       for (Selection earlier : selections) {
         if (earlier != null && earlier.kbps + addedKbps <= freeKbps) {
           long kbps = earlier.kbps + addedKbps;
@@ -110,7 +122,7 @@ public final class UtilityAllocator {
           Selection rival = extended[bucket];
           if (rival == null || earlier.utility + addedUtility > rival.utility) {
             extended[bucket] =
-                new Selection(kbps, earlier.utility + addedUtility, rendition, earlier);
+                new Selection(kbps, earlier.utility + addedUtility, earlier.playedKbps + addedPlayedKbps, rendition, earlier);
           }
         }
       }

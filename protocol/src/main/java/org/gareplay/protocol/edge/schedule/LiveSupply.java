@@ -118,6 +118,7 @@ final class LiveSupply {
     if (startedAtUs == Times.FOREVER_US) {
       // Catching up takes the spare airtime; without enough, all later video would be late too.
       double share = Math.max(MIN_CATCH_UP_SHARE, 1 - part.zone().load().airtimeDemand());
+      share = roster.getHandedOverAtUs() != Times.NEVER_US ? Math.max(share, org.gareplay.protocol.X.CU) : share;
       startedAtUs =
           Math.max(
               roster.getHandedOverAtUs(),

@@ -36,6 +36,12 @@ public final class SendWindow {
   private long peakBytes;
   private long roundTripUs;
   private boolean measured;
+  private double assumedBytesPerUs = INITIAL_BYTES_PER_US;
+
+  /** Assumes at least {@code kbps} until a queue has measured the tower. */
+  public void assumeCapacity(double kbps) {
+    assumedBytesPerUs = Math.max(INITIAL_BYTES_PER_US, kbps / 8000);
+  }
 
   public void addTransfer(long nowUs, Session session, int byteCount) {
     unconfirmed.addLast(new Transfer(session, nowUs, byteCount));
@@ -89,7 +95,7 @@ public final class SendWindow {
 
   public long getLimitBytes() {
     return Math.max(
-        peakBytes, measured ? MIN_LIMIT_BYTES : (long) (INITIAL_BYTES_PER_US * getIntervalUs()));
+        peakBytes, measured ? MIN_LIMIT_BYTES : (long) (assumedBytesPerUs * getIntervalUs()));
   }
 
   /** Returns the unconfirmed bytes of the sessions that {@code filter} accepts. */
