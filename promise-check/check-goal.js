@@ -33,6 +33,7 @@ const MUTATIONS = [
   ],
   ["order", (events) => events.push({ ...findEvent(events, GOAL_PLAY) })],
   ["late-outcome", (events) => (events.findLast(hasMotion).t_ms += 5000)],
+  ["match-time", (events) => (findEvent(events, { event: "saved", stream: "corner" }).t_ms -= 500)],
   ["failover", (events) => removeEvents(events, ({ event }) => event === "transmitted")],
   ["recovery", (events) => removeEvents(events, isMomentFetch)],
   ["recovery", (events) => removeEvents(events, ({ event, stream }) => event === "fetched" && stream)],

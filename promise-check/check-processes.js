@@ -70,6 +70,7 @@ const MUTATIONS = [
   ["premature-skip", (events) => skipAfterPause(events, 0, false)],
   ["match-time", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.deadline_ms += 3000))],
   ["match-time", (events) => selectEvents(events, "saved").forEach((event) => (event.deadline_ms -= 3_600_000))],
+  ["match-time", (events) => (selectToleratedEvents(events, "saved")[0].t_ms -= 500)],
   ["publish-lag", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.t_ms += 1000))],
   ["stall", (events) => selectToleratedEvents(events, "played").forEach((event) => (event.outcome = "skipped"))],
   ["skew", (events) => (findEvent(events, { event: "skew_queried" }).status_output = "")],

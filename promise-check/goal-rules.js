@@ -4,6 +4,7 @@ import {
   checkCompletion,
   checkFailover,
   checkIntegrity,
+  checkMatchTime,
   checkPlayout,
   checkSegmentDurability,
   listPendingRequests,
@@ -63,6 +64,7 @@ function* checkStreams(events) {
     if (listCameras(events).includes(stream)) {
       // The allocator may choose a lower rendition for any of several cameras.
       violations.push(...checkSegmentDurability(streamEvents), ...checkPlayout(streamEvents, hasMotion));
+      violations.push(...checkMatchTime(streamEvents));
       const isSteady = ({ item }) => item.capturedMs > steadyMs;
       if (stream === "live" && !listScoredSegments(streamEvents).some(isSteady)) {
         violations.push(["incomplete", "no segment was scored after the faults"]);

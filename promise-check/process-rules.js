@@ -21,6 +21,8 @@ const WARMUP_MS = 6000;
 /** A publisher is served through a follower within this time. */
 const REROUTE_LIMIT_MS = 1000;
 const OFFSET_WINDOW_MS = 20_000;
+/** The origin publishes and acknowledges a segment at most this long before the time that its deadline assumes. */
+const MAX_EARLINESS_MS = 50;
 /** Edges send four timelines per playout delay. A phone asks for the newest one only just before it would skip. */
 const TIMELINE_INTERVAL_MS = PLAYOUT_DELAY_MS / 4;
 const CAMERA_RETURN_LIMIT_MS = 5000;
@@ -55,7 +57,7 @@ function getAcknowledgementLagMs({ t_ms, deadline_ms }) {
 
 /**
  * Returns a function that converts match time to the host's clock, by the fastest tenth of the acknowledgements that
- * follow within OFFSET_WINDOW_MS. The very fastest can precede the publication time that the origin has predicted.
+ * follow within OFFSET_WINDOW_MS. The very fastest can be MAX_EARLINESS_MS early, so it only gives an upper bound.
  * Match time starts equal to the host's clock, and jumps forward when all servers restart.
  */
 function createTimeConverter(events) {
@@ -65,7 +67,8 @@ function createTimeConverter(events) {
     const near = saved.filter(isNear);
     const samples = near.length ? near : saved.filter(({ deadline_ms }) => deadline_ms < matchMs).slice(-8);
     const lagsMs = samples.map(getAcknowledgementLagMs).sort((left, right) => left - right);
-    return matchMs + (lagsMs[Math.floor(lagsMs.length / 10)] ?? Infinity);
+    if (!lagsMs.length) return Infinity;
+    return matchMs + Math.min(lagsMs[Math.floor(lagsMs.length / 10)], lagsMs[0] + MAX_EARLINESS_MS);
   };
 }
 
@@ -157,7 +160,7 @@ function* checkCatchUp(events) {
 }
 
 /** Requires that match time neither runs ahead of the host's clock nor falls behind it, and that skew is reported. */
-function* checkMatchTime(events) {
+export function* checkMatchTime(events) {
   const saved = selectEvents(events, "saved");
   const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms ?? Infinity;
   for (const event of saved.filter(({ t_ms }) => t_ms < stoppedMs)) {
