@@ -60,7 +60,7 @@ const MUTATIONS = [
   ["integrity", (events) => Object.assign(findEvent(events, FULL), { outcome: "reduced", rendition: 1 })],
   ["integrity", (events) => (findEvent(events, { event: "manifest", rendition: 3 }).sha256 = "00")],
   ["rendition", (events) => (findEvent(events, FULL).outcome = "reduced")],
-  ["lost-segment", (events) => (findEvent(events, { final: true, rendition: 5 }).event = "removed")],
+  ["lost-segment", (events) => (findEvent(events, { final: true, rendition: 7 }).event = "removed")],
   ["false-gap", (events) => events.push({ ...findEvent(events, FULL), event: "unused" })],
   ["lost-future", (events) => Object.assign(findEvent(events, FULL), { outcome: "skipped", t_ms: events[0].t_ms })],
   ["lost-future", (events) => skipInOutage(events, 100, 3)],

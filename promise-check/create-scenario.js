@@ -2,7 +2,7 @@
 import process from "node:process";
 import { readJson } from "./common.js";
 
-/** The shares of the top bitrate that `publish` encodes by default. */
+/** The lower renditions, as shares of the top bitrate. */
 const LADDER_SHARES = [0.8, 0.6, 0.4, 0.2, 0.1];
 const SEGMENT_MS_BY_FORMAT = { ladder: 2000, short: 200 };
 

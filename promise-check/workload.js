@@ -5,7 +5,7 @@ import { findEvent, listClipSegments } from "./common.js";
 import { callApi, getEvents, origins, phones, recordEvent, SEGMENT_MS } from "./deployment.js";
 
 /** The default ladder of `publish`. */
-const RENDITION_COUNT = 6;
+const RENDITION_COUNT = 8;
 const SEGMENTS_PER_GROUP = 2000 / SEGMENT_MS;
 let clipCount = 0;
 
