@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
@@ -19,6 +20,7 @@ import org.gareplay.benchmarks.crowd.Event.Kind;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.FeedSelection;
 import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -26,6 +28,7 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.PlaybackReport;
@@ -42,7 +45,8 @@ import org.gareplay.server.transport.ServerClock;
 /**
  * The production edge and its TLS connections to the origin, without a process of its own. Its
  * viewers have no sockets, and decline head duty. They subscribe to the manifests of what the edge
- * would relay, and each such manifest must find its content at the edge.
+ * would relay, and each such manifest must find its content at the edge. Without heads, that is a
+ * low rendition, so the edge must also get the top one, as it would in a sector with room for it.
  */
 final class LightEdge implements EdgeHost {
   static final int WATCHED_STREAM_COUNT = 4;
@@ -72,6 +76,7 @@ final class LightEdge implements EdgeHost {
   private final List<MessageClient> origins = new ArrayList<>();
   private final Set<Long> generationIds = new HashSet<>();
   private final Set<SegmentId> deliveredSegments = new HashSet<>();
+  private final Set<SegmentId> completeTopSegments = new HashSet<>();
   private Directory directory = Directory.EMPTY;
 
   private LightEdge(Deployment deployment, int edgeId, EventLoop loop, SharedState shared)
@@ -97,7 +102,7 @@ final class LightEdge implements EdgeHost {
         new OriginFeed(
             edgeId,
             CrowdVenue.ORIGIN_COUNT,
-            (replicaId, message) -> origins.get(replicaId).sendMessage(message),
+            (replicaId, message) -> origins.get(replicaId).sendMessage(addTopRenditions(message)),
             () -> new Edge(config, this, new RlncContentEngine()));
     timer = new NodeTimer(loop, feed::getNextTimerUs, feed::onTimer);
   }
@@ -125,6 +130,25 @@ final class LightEdge implements EdgeHost {
         TimeUnit.MICROSECONDS);
   }
 
+  private static byte[] addTopRenditions(byte[] message) {
+    if (!(OriginMessage.parseMessage(message) instanceof OriginMessage.Subscription request)) {
+      return message;
+    }
+    Map<Integer, Integer> masks = new TreeMap<>(request.selection().masksByStreamId());
+    masks.replaceAll((streamId, mask) -> mask | 1);
+    return new OriginMessage.Subscription(
+            request.heartbeat(),
+            request.edgeId(),
+            request.matchId(),
+            request.position(),
+            request.clipSequence(),
+            request.outdatedSequence(),
+            request.relayId(),
+            request.replayRequested(),
+            new FeedSelection(request.selection().complete(), masks))
+        .toBytes();
+  }
+
   private void onOriginMessage(int replicaId, byte[] bytes) {
     shared.receivedBytes.add(bytes.length);
     OriginMessage message = OriginMessage.parseMessage(bytes);
@@ -144,9 +168,21 @@ final class LightEdge implements EdgeHost {
       message = shared.generationsById.computeIfAbsent(info.id(), id -> generation);
     } else if (message instanceof OriginMessage.Records records) {
       message = shared.recordsByBytes.computeIfAbsent(ByteBuffer.wrap(bytes), key -> records);
+      for (SignedRecord record : records.records()) {
+        if (record.getBody() instanceof Manifest manifest
+            && manifest.segment().rendition() == 0
+            && takeContent(manifest)) {
+          completeTopSegments.add(manifest.segment());
+        }
+      }
     }
     feed.onMessage(ServerClock.getNowUs(), replicaId, message);
     timer.reschedule();
+  }
+
+  /** Returns whether all generations of {@code manifest} have arrived, and forgets them. */
+  private boolean takeContent(Manifest manifest) {
+    return manifest.generations().stream().allMatch(info -> generationIds.remove(info.id()));
   }
 
   /** Each sector watches the main camera, and three of the others. */
@@ -200,7 +236,8 @@ final class LightEdge implements EdgeHost {
       directory = update;
     } else if (delivery.record().getBody() instanceof Manifest manifest
         && deliveredSegments.add(manifest.segment().withRendition(0))
-        && manifest.generations().stream().allMatch(info -> generationIds.remove(info.id()))) {
+        && completeTopSegments.remove(manifest.segment().withRendition(0))
+        && (manifest.segment().rendition() == 0 || takeContent(manifest))) {
       shared.history.add(
           Event.createEvent(
               Kind.RELAYABLE, edgeId, manifest.segment().rendition(), manifest.sha256().word0()));

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's cache of what the origin has sent: signed records and recently used generations. */
 public final class ContentCatalogue {
-  /** Six seconds of 16 streams of 8 Mbit/s. */
+  /** Six seconds of 16 streams of 8 Mbit/s. Content that is coded has a packed copy besides. */
   private static final long MAX_CONTENT_BYTES = 96 << 20;
 
   /** Content stays this long after its last use: the playout delay and two retries of a replay. */
