@@ -44,6 +44,12 @@ Two further complete recordings were refused:
 - In MPEG-PS, a change of one track cost a frame of video or 120 ms of sound.
 - Truncated MPEG-PS, and an HLS segment that lacks only its last frame, passed the check.
 
+### Open
+
+Of seeds 2000 to 2800, the 185 with MPEG-TS, MPEG-PS or HLS of MPEG-TS ran. Three of the 62 with MPEG-PS lose sound without an error, below the check's 150 ms: 2276, 2575 and 2666.
+In each, the timestamps pause for 0.8 s at a change of the video's size, and the new piece's sound precedes its video. In the first two, the old part decodes that sound, and about one frame of AC-3 is wrong where the part ends, probably because it spans two packs. The third lacks 120 ms of MP2, and is not traced.
+No fix was tried. Repeating the last audio packet in the new part would need an overlap filter for sound.
+
 ## A change of size
 
 It cost one or two pictures, below the check's tolerance, and the sound beside them. Of 60 frames with one change, ffmpeg 5.1 output:

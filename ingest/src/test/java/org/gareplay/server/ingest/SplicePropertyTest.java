@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gareplay.server.ingest.SplicedSource.Container;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A spliced recording gives every frame and all its sound, or an error; a well-formed one gives no
@@ -86,6 +88,12 @@ class SplicePropertyTest {
             slot ->
                 windows.stream().filter(slot::equals).count()
                     >= (source.isEdge(slot) ? MIN_EDGE_WINDOW_COUNT : MIN_WINDOW_COUNT));
+  }
+
+  @Test
+  @ExpectedToFail("A frame of AC-3 at the boundary of two parts is lost")
+  void keepsAllSoundThatLeadsAChangeOfVideoInMpegPs() throws IOException {
+    savesEverythingOrFails(2276);
   }
 
   /** Returns the slot of the loudest tone in each window that has sound. */
