@@ -26,8 +26,22 @@ A second reader listed tests whose limits had been widened, and six fixes withou
 | fae3e278, displaced standbys | `HealthyHeadTest` | 2 of 2 |
 | e9d225c5, a verdict from before an outage | `HealthyHeadTest` | 5 of 6 |
 | 9d918103, a replacement's records | `ReplacementRecordsTest` | 1 of 1 |
+| ff0691fd, the timeout of a first answer | `ResponseTimerTest`, once the rule had a class without a clock | Not reverted here; it asserts 15, 30 and 60 s |
 
 The two invariants of `HealthyHeadTest` do not hold everywhere, as the search for its cases showed at 9013a67c:
 
 - A returning edge starts a needless stand-in for a head whose link is 100 ms slower each way than the others', in 7 of 20 runs.
 - If four of five heads leave together, the one that stayed is replaced too, in 6 of 6 runs. No head that left keeps its position.
+
+## Real-time tests on a busy host
+
+Reading the tests of the clients, servers and pages for sleeps, short timeouts and fixed ports found no race. They then ran once, three classes at a time on two cores, and partly beside a build. Three failed.
+The run ended before the dashboard's page tests in `cli` and the `benchmarks` module had finished.
+
+| Test | Result | Change |
+|---|---|---|
+| `OriginServerTest.shouldHideAFansUploadUntilItIsApproved` | Transcoding runs at a low priority, and the approval was answered 202 after 20 s. | It repeats the approval, as `FanUploadTest` does. |
+| `OriginServerTest.shouldLimitTheRateOfEachTicket…` | It passed after 89 s, but required that no quota refills, which takes 120 s for files and 10 s for requests. | Each upload beyond the burst must follow a whole refill interval. |
+| `UploadHeapTest` | It passed after 283 of 300 s. | Its timeout exceeds that of its request. |
+| `LivePageTest.hlsJsPlaysPartsThroughRenditionSwitchesAndLosses` | hls.js loaded nothing in 30 s. Not reproduced in 31 starts with pauses of the page or late attachment, nor in six plain runs. A first segment that is 14 s late has that effect, but the run had no such pause. | The failure now lists the player's errors. |
+| `DemoTest.startsNextMatchAtSameUrlsAndDeletesPreviousOne` | The demo exited because no replica answered in time, with over ten runnable threads per core. | None |
