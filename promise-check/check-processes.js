@@ -16,9 +16,9 @@ function addEarlySkip(events, node, timeMs, offset) {
 }
 
 /** Adds a skip `delayMs` after the restart of all servers began. */
-function skipInOutage(events, delayMs, offset) {
+function skipInOutage(events, delayMs) {
   const { t_ms: stoppedMs } = findEvent(events, { event: "fault", node: "edge-1" });
-  addEarlySkip(events, "phone-0", stoppedMs + delayMs, offset);
+  addEarlySkip(events, "phone-0", stoppedMs + delayMs, 0);
 }
 
 /** Adds a skip `delayMs` after the first pause of heads ended, which lasts 2.5 s. */
@@ -63,9 +63,7 @@ const MUTATIONS = [
   ["lost-segment", (events) => (findEvent(events, { final: true, rendition: 7 }).event = "removed")],
   ["false-gap", (events) => events.push({ ...findEvent(events, FULL), event: "unused" })],
   ["lost-future", (events) => Object.assign(findEvent(events, FULL), { outcome: "skipped", t_ms: events[0].t_ms })],
-  ["lost-future", (events) => skipInOutage(events, 100, 3)],
-  ["lost-future", (events) => skipInOutage(events, 3000, -1)],
-  ["premature-skip", (events) => skipInOutage(events, 1000, 0)],
+  ["premature-skip", (events) => skipInOutage(events, 1000)],
   ["premature-skip", (events) => skipAfterPause(events, 200, true)],
   ["premature-skip", (events) => skipAfterPause(events, 0, false)],
   ["match-time", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.deadline_ms += 3000))],

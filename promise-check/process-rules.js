@@ -293,25 +293,8 @@ export function listScoredSegments(events) {
 }
 
 /**
- * Returns a function that gives the earliest time at which a segment may be skipped: the end of its capture. If all
- * servers restart with wrong clocks, none can measure the outage. The video that was spooled meanwhile then continues
- * the old numbers with estimated capture times, so its bound is the end of that number on the old schedule.
- */
-function createSkipBound(events, segments) {
-  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms;
-  const last = segments.findLast(({ savedMs }) => savedMs < stoppedMs);
-  const resumedMs = segments.find(({ savedMs }) => savedMs > stoppedMs)?.savedMs;
-  const { segment_ms: segmentMs } = findEvent(events, { event: "configured" });
-  return ({ segment, capturedMs }) => {
-    const scheduledMs = last?.capturedMs + (segment - last?.segment) * segmentMs;
-    const isSpooled = segment > last?.segment && capturedMs - segmentMs < resumedMs && scheduledMs < resumedMs;
-    return isSpooled ? scheduledMs : capturedMs;
-  };
-}
-
-/**
- * Returns a predicate for the skips of a phone that could get no timeline during the preceding playout delay: because
- * it was paused until the skip, or because all servers had stopped.
+ * Returns a predicate for the skips of video that was captured while the phone could get no timeline for a playout
+ * delay: because it was paused until the skip, or because all servers had stopped.
  */
 function createIsolationPredicate(events) {
   const faults = selectEvents(events, "fault");
@@ -327,11 +310,12 @@ function createIsolationPredicate(events) {
     // From one playout delay after the fault on, isOriginSilenced applies.
     { startMs: edgesLostMs, endMs: edgesLostMs + PLAYOUT_DELAY_MS },
   ];
-  const minDurationMs = PLAYOUT_DELAY_MS - TIMELINE_INTERVAL_MS - DEADLINE_TOLERANCE_MS;
-  return ({ node, t_ms }) =>
-    outages.some(
-      ({ phone = node, startMs, endMs }) => phone === node && t_ms >= startMs + minDurationMs && t_ms <= endMs,
-    );
+  return ({ node, t_ms }, { capturedMs }) =>
+    outages.some(({ phone = node, startMs, endMs }) => {
+      const lastTimelineMs = startMs - TIMELINE_INTERVAL_MS - DEADLINE_TOLERANCE_MS;
+      const isForced = t_ms >= lastTimelineMs + PLAYOUT_DELAY_MS && t_ms <= endMs;
+      return phone === node && isForced && capturedMs >= lastTimelineMs;
+    });
 }
 
 /** `isSteady` accepts an outcome after the faults have ended. */
@@ -359,7 +343,6 @@ export function* checkPlayout(events, isSteady = (play) => play?.outcome === "fu
   const originFaultsMs = selectEvents(events, "fault")
     .filter(({ node }) => node.startsWith("origin"))
     .map(({ t_ms }) => t_ms);
-  const getSkipBoundMs = createSkipBound(events, [...segments.values()]);
   const isIsolated = createIsolationPredicate(events);
   const lastPlays = new Map();
   for (const event of selectEvents(events, "started", "played")) {
@@ -372,11 +355,9 @@ export function* checkPlayout(events, isSteady = (play) => play?.outcome === "fu
       yield ["reference", `${describeDelivery(event)} lacks its reference frames`];
     }
     if (event.outcome === "skipped") {
-      if (event.t_ms < getSkipBoundMs(item)) {
-        yield ["lost-future", `${describeDelivery(event)}: skipped before its capture`];
-      }
+      if (event.t_ms < item.capturedMs) yield ["lost-future", `${describeDelivery(event)}: skipped before its capture`];
       const isForced = () =>
-        isOriginSilenced(event.t_ms, PLAYOUT_DELAY_MS, originFaultsMs, publicationsMs) || isIsolated(event);
+        isOriginSilenced(event.t_ms, PLAYOUT_DELAY_MS, originFaultsMs, publicationsMs) || isIsolated(event, item);
       if (event.t_ms < item.deadlineMs - PLAYOUT_DELAY_MS && !isForced()) {
         yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
       }
