@@ -177,6 +177,19 @@ class UploadPageTest extends PageFixture {
   }
 
   @Test
+  void removesTheApprovalOfADeletedUpload() {
+    chooseRecording();
+    assertThat(page.locator("#own-uploads small")).hasText("Waiting for approval");
+    clip = Map.of("state", "published");
+    assertThat(page.locator("#share-decisions")).hasText("The venue approved “Fan video”.");
+
+    page.click("#own-uploads >> text=Delete");
+
+    assertThat(page.locator("#share-status")).hasText("“Fan video” was deleted.");
+    assertThat(page.locator("#share-decisions")).isEmpty();
+  }
+
+  @Test
   void repeatsADeletionUntilTheOriginConfirmsIt() {
     chooseRecording();
     assertThat(page.locator("#own-uploads small")).hasText("Waiting for approval");

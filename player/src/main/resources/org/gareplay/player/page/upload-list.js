@@ -53,6 +53,7 @@ export function renderUploads() {
 async function deleteUpload(id, title) {
   if (!confirm(translate('Delete “{title}”? Nobody can watch it afterwards.', { title }))) return;
   await cancelTransfer(id);
+  setText('share-decisions', getElement('share-decisions').textContent.replace(findUpload(id)?.decision ?? '', '').trim());
   updateUpload(id, { state: 'deleting', decision: undefined });
   removeNotice(id);
   showStatus('', id);
