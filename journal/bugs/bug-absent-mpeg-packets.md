@@ -40,7 +40,7 @@ Files of 60 pictures lacked 16 packets within one picture, at nine positions (ei
 | H.264 with CABAC, one slice | 1 of 9 | 4 | 1 of 3 | 1 |
 | HEVC | 0 of 9 | 0 | | |
 
-Of 29 captures that were only cut, 28 passed, before and after. The other starts within a frame of MP2, where the parser finds false frames: some decode, and the next are refused. Errors in sound now count only after four good frames in a row, and it passes too.
+Of 29 captures that were only cut, 28 passed, before and after. The other starts within a frame of MP2, where the parser finds false frames: some decode, and the next are refused. Errors in sound now count only after four good frames in a row, or eight in total, and it passes too.
 
 ## What this check does not see
 

@@ -22,16 +22,21 @@ final class DamageDetector {
   private static final class Medium {
     private final int minStartFrameCount;
     private long frameCount;
+    private long runStartIndex;
     private int reportCount;
     private int remainingFrameCount;
 
-    /** Reports count after {@code minStartFrameCount} consecutive frames without one. */
+    /**
+     * Reports count after {@code minStartFrameCount} consecutive frames without one, or after twice
+     * as many in total.
+     */
     Medium(int minStartFrameCount) {
       this.minStartFrameCount = minStartFrameCount;
     }
 
     boolean hasStarted() {
-      return frameCount >= minStartFrameCount;
+      return frameCount - runStartIndex >= minStartFrameCount
+          || frameCount >= 2L * minStartFrameCount;
     }
 
     /** Returns whether this frame proves that a reported one was not the last. */
@@ -43,7 +48,7 @@ final class DamageDetector {
     /** At most {@code maxFrameDelay} frames follow a report on the last one. */
     void addReport(int maxFrameDelay) {
       if (!hasStarted()) {
-        frameCount = 0;
+        runStartIndex = frameCount;
       } else if (reportCount++ == 0) {
         remainingFrameCount = maxFrameDelay;
       }

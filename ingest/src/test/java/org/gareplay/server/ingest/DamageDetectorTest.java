@@ -22,6 +22,7 @@ class DamageDetectorTest {
     "PMPPPP,false,false,false",
     "PMPPPPP,false,false,true",
     "SESSESSSSS,false,false,false",
+    "SSSESSSESSSESSS,false,false,true",
     "SSSSESSS,false,false,true"
   })
   void ignoresOnlyReportsThatACutExplains(
