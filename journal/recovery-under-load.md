@@ -98,3 +98,26 @@ Strict priority could starve a repeat behind clips. Less doubling costs live mot
 **No seed went from missing to holding.** The capacities above were too generous: in 80367 the weakest 2 % of the phones receive 25 to 45 % of the frames, not 70 %, and a generation now
 takes about 3.6 frames per symbol. 90465 and 90595 ask for 48 and 70 Mbit over radios of 6 and 9 Mbit/s. In 90817 and 80809, phones that are alone in their blocks
 need 70 and 40 Mbit over downlinks of 1 to 3 Mbit/s.
+
+## Borrowed downloader slots
+
+In campaign seed 970011, the 19 phones of one block lack 5.7 MB each. The radio brings about 4.6 MB in 30 s, and the rest must come from the tower. Slots follow phone counts,
+so their edge had 6 or 7 of the sector's 20, of which heads held 4. With one or two slots, turns of 1 MB and a second of idle time per change, the last phone's first turn came after 30 s.
+
+Now a block whose phones find no slot adds up to 0.6 of the sector's phones to its weight. That leaves every other block what its heads need. Three refused phones are required, so that one cannot take the others' top-up slots.
+Further heads come only where downlinks are the tighter limit, as in 883e9d56. Each cell has the late requests and the slowest one, from one run.
+
+| Build | Payload | 970011 | 970006 | 510678 |
+|---|---|---|---|---|
+| 9013a67c | Count | 134; 37 s | 147; 45 s | 101 |
+| With 883e9d56, whose weight is at most twice the mean | Count | 149; over 37 s | 84; 35 s | 85 |
+| With borrowed slots | Count | 2; 30.2 s | 37; 32 s | 93 |
+| 8d2d70f6 without them | Default | 118; 35 s | 0; 29 s | 104 |
+| 8d2d70f6 | Default | 0; 26 s | 43; 33 s | 89 |
+
+- **970011 gains,** at the same motion share (0.9926 against 0.9925). Its direct downloads triple, from 17 to 52 MB.
+- **970006 does not.** All of its blocks recover at once, so there is nothing to borrow, and its result changes with any change of timing. Two other seeds of that scenario took 27 and 25 s without the change, and 28 and 25 s with it.
+  Its motion share was lower with the change in all four pairs: by 0.002, 0.0004, 0.044 and 0.006. In the worst, the radio's rate had risen to 36 Mbit/s, and the capacity collapsed. That was not traced.
+- **510678 stays late.** Its radio carries about 2 Mbit/s of recovery, so the backlog of 72 Mbit takes 36 s, and 54 phones share the slots that ten heads leave.
+- **A sparse venue of 104 phones** (620353) needs 18 s instead of 20, at a motion share of 0.980 instead of 0.985.
+- **Not tried:** a slot is held for about 3 s per megabyte, where the downlink needs 1.5 s, because a phone's requests thin out. Yielding by time instead of bytes could gain up to a fifth.

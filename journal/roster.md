@@ -112,6 +112,56 @@ Which seeds are late changes with every build, except 521229, whose tower has 1.
 
 `AudienceMeter` alternated between 0.45 and 0.9 for a true 0.5, because a sample ended in the middle of a burst, and then held only the standbys that had reported during it. It now ends 500 ms after it has enough frames.
 
+## Unseen seeds at 9013a67c
+
+Of 23 whole campaign seeds with 10 to 128 phones, from 610,001 to 610,200, all hold and 22 recover (610121 has a motion share of 0.988 from 32 s).
+
+The next table has 178 seeds with 8 to 80 phones and a fault of a head, ended 4 s after the last such fault began, with `--payload count`.
+They are the 172 from 610,001 to 610,200 and 620,001 to 623,500, and six that had been late before.
+
+| Build | Late seeds of the 172 | Of the six | Late: detection | Late: supply | False takeovers | `played_mbps` | `motion_share` |
+|---|---|---|---|---|---|---|---|
+| 9013a67c | 3 | 2 | 6 | 1 | 154 | 2.696 | 0.9273 |
+| 8d2d70f6's changes | 2 | 2 | 5 | 1 | 157 | 2.696 | 0.9271 |
+| An earlier version, with the two rejected rules below | 1 | 1 | 4 | 0 | 103 | 2.670 | 0.9189 |
+
+So 98 % held already, and there was no most frequent cause: each late seed has its own.
+
+| Seed | Cause | State |
+|---|---|---|
+| 620686 | A restarted phone had to confirm a dismissal that its former process had missed, which took a round trip. | Fixed for a mute head: 620 ms instead of 1,220 at a round trip of 600. For other losses the wait stays, because a head that returns from an outage reports within it. |
+| 621065 | Both phones of a block restart while their edge is cut off, and take 2 s to enrol at the other. | Open |
+| 621601 | The stand-in sends after 370 ms, but the scene falls quiet in its trial: 1,018 ms. | Open |
+| 521235 | On a tower of 1.2 Mbit/s, an appointee stalls, and the next phone starts for a loss that was already replaced. | Open |
+| 520546 | The first of the next steps below | Open |
+
+**Stand-ins that no edge has listed.** Standbys now watch a standby that has announced its start, until an edge sends evidence. `RandomFaultRun` therefore no longer spares stand-ins beside a failed edge.
+Of its seeds 0 to 199, 4 failed before and 3 fail now (49, 118 and 194), so only `SlowLinkFailoverTest` shows the gain. Without the second that a cut link is allowed in addition, 10 failed before the change:
+standbys reach the new edge a round trip after the heads. In the first version, a sender noted announcements too. It gets no evidence, so it made false starts after its term (621550).
+
+**The send window after an outage.** Seed 90817 (`EnvelopeTest.sparseVenueRecoversInTime`) failed again with the next change of timing. Its lone head lagged before a cut of 480 ms.
+That verdict of a queue outlived the heartbeats, and nothing was confirmed, so the window fell from 138 kB to 6 kB, and needed 2.5 s to grow on an idle link. A queue now counts only while a head reports.
+The failover takes 280 ms instead of 2,878. The first guess, that the head should recode like a stand-in, was wrong: it had nothing to recode. Only that simulation tests it; `TestNetwork` has no bandwidth, and did not reproduce it.
+
+### Rejected
+
+- **Fewer heads before the first census** (26bd2929): one per eight phones. Dropping surplus heads caused 52 of 110 traced false takeovers, 40 of them in the first 5 s; 20 more were heads that left for another block or edge.
+  The limit removed a third of all, but four of 78 venues with several blocks lost over a tenth of their motion, and none gained as much. They may be chance, and were not traced. A dropped surplus head costs no video, so the limit was reverted.
+- **A new edge prefers the former edge's standbys,** which avoids a phone whose radio failed there (`RandomFaultRun` seed 49). No direct test failed without it, so it was dropped.
+- **A second start for a cut during a stall,** on paper. The edge cannot tell such a cut from one at the start of the silence, so every cut link would get a second stand-in, although the block already has five senders.
+  With a stall every 90 s, about 0.3 % of the cuts need it. `RandomFaultRun` still leaves that fault out of its `DATABLE` and `WITH_EDGE` runs.
+
+### Three of five heads
+
+One block of 30 phones with the default renditions of the campaign and the default payload, at 8d2d70f6, on seeds 7101 to 7120. Each head's fault begins between 8 and 10 s.
+
+| Fault | Skips of the other 27 phones, at 200 and at 2,000 ms | Failovers | The longest, ms | Segments in a lower rendition |
+|---|---|---|---|---|
+| Crash | 0; 0 | 120 | 249 | 0 |
+| All links cut | 0; 0 | 120 | 249 | 0 |
+| Empty battery | 0; 0 | 46; the others had handed over | 249 | 0 |
+| A walk of 120 m at 6 m/s | 0; 0 | 0; all had handed over | | 13 and 11 % |
+
 ## Next steps
 
 1. **A pause of all phones during a handover** (520546 at e562dea2) loses six senders. All resume, but the former head gets no stripes, so only five start again.
@@ -119,7 +169,7 @@ Which seeds are late changes with every build, except 521229, whose tower has 1.
 3. **A stand-in hides a later crash from the standbys.** The edge tells them that a replaced sender has just served, so their own start comes late if its appointee stalls.
 4. **A cycle of 500 ms with one frame per turn.** A replacement often holds no video that its block still needs. It is now sent the last cycle's records, without which it could not recode what it had heard.
    That fixed the traced case, but 12 other seeds of that venue still have 5 late failovers of 556, against 6.
-5. **Surplus heads** are appointed before the first census, and dropped two seconds later. That is half of the false takeovers in the small seeds.
+5. **Surplus heads** are appointed before the first census, and dropped two seconds later. That is a third of the false takeovers in the small seeds; [a limit](#rejected) lost.
 
 ## The model that came first
 

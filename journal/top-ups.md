@@ -86,6 +86,6 @@ With `count`, earlier builds had a motion of 0.9996 to 1.0 on seeds 1 and 2, and
 
 - **One admission method** (1e163638, branch `supply-admit`): `canAdmit(phoneId, priority)` replaces nine methods, and is meant to change no behaviour. Its admission tests passed before the last rebase.
 - **Slots for a slow recovery** (883e9d56, branch `supply-recovery`): further heads only where downlinks are the tighter limit, and a larger share of the slots for any block whose phones ask the tower.
-  Late requests fall from 213 to 34 on campaign seed 970011, from 357 to 24 on 970006, and from 120 to 93 on 510678. It conflicts with the roster. No seed passes yet, and the motion of 970006 falls from 0.981 to 0.962.
+  Late requests fall from 213 to 34 on campaign seed 970011, from 357 to 24 on 970006, and from 120 to 93 on 510678. It conflicts with the roster, and [a later version](recovery-under-load.md#borrowed-downloader-slots) is merged. No seed passes yet, and the motion of 970006 falls from 0.981 to 0.962.
   On 510678, a 6 Mbit/s radio brings a 2 s segment every 4.7 s, because repair takes a third of its frames, and ten heads hold most of the slots.
 - **One estimate of the downlink** was not built. A head's estimate is unknown or keeps doubling while bursts are too small to measure it, and the cheap copies follow it: on campaign seed 294, to four copies over links of 2 Mbit/s.

@@ -87,6 +87,6 @@ The losing variants are switches in commit 682eaae4, on the branch `window-varia
 - **The median wait** is 455 ms on the ring. Trace a segment from the edge to each head's turn first: a head gets three or four messages for it, in order, and has one turn in 240 ms.
 - **Lines.** This design added about 280 lines, although the aim was fewer. Only the admission methods and the pacing of optional frames went.
 - **One estimate of the downlink** is not built. The four measure a head's link, a cluster's window, the sector, and which of link and sector causes a queue. I found no design that replaces them safely.
-- **Recovery beside live video** is unchanged, and the slots for slow recoveries (883e9d56) are not merged.
+- **Recovery beside live video** is unchanged. The slots for slow recoveries [came later](recovery-under-load.md#borrowed-downloader-slots).
 - **`shadowed-members.json`** loses motion on many seeds, before and after this work: 0.974, 0.981 and 0.885 on seeds 2, 3 and 5 before (34 s). Phones behind the wall have no tower link, so no report of theirs lowers the heads' rate of 48 or 54 Mbit/s.
   Without any optional frames, seed 1 rises from 0.993 to 0.999 and seed 5 from 0.726 to 0.934, but seed 903 falls from 0.985 to 0.973, and repair grows by 1.7 to 4 times. Next: let heads yield their optional frames to the members that they hear relaying.

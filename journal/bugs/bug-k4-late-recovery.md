@@ -39,7 +39,7 @@
   The 8 phones need 77 Mbit of backlog, and 12 of live video and 5 of records within 30 s. Their three downlinks carry 108, so no design meets the limit with two slots, or below about 1.05 Mbit/s.
 - **Open:** A cluster of 30 with phones beyond its heads' reach and four slots needs 17 to 29.6 s on seven seeds; an earlier build needed 34 s on one. Its motion from 32 s is 0.977 to 1, and 1 on two seeds without a recovery.
   Small live top-ups find no slot. Letting them ignore waiting recoveries changed the motion from 0.976, 0.991 and 0.980 to 0.978, 0.979 and 0.986, and slowed the recovery. Expected to fail: `RelayFaultTest.recoveryBeyondTheHeadsReach_keepsLiveVideo`.
-  The unseen seeds 970006 and 970011 need up to 46 and 37 s; they were found too late for an attempt, and run too long for a test. Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.
+  Seed 970011 holds with [borrowed slots](../recovery-under-load.md#borrowed-downloader-slots); 970006 needs 25 to 33 s, and 510678 more than its run lasts. Seeds 80283, 80367, 80918, 80938, 90465 and 90595 were not repeated.
 - **Failed attempts:** Phones that broadcast their own downloads left 1,834 late requests in seed 90817, and three heads per small cluster 594.
   For the crowd, interleaving alone left 2,367, and the tower's turns and bandwidth then 1,615.
   A leaner first pass, a larger share of the tower, twice the deferred bytes, and no download of the backlog's end each left the crowd at 26 to 30 s.

@@ -24,13 +24,13 @@ The property test, extended to a change of edge, and `RelayFaultTest.headsThatPa
 - A dismissed head that arrived with its claim took the position of a lost one. The new edge now adds a position for it.
 
 `EnvelopeTest.sparseVenueRecoversInTime` passes with these changes, but its own cause remains: after a cut of all tower links, the edge sends the oldest key layers again, one symbol per stripe,
-and they expire before they leave the head.
+and they expire before they leave the head. It failed again later, because [the send window had decayed](../roster.md#unseen-seeds-at-9013a67c), which is fixed.
 
 **What remains.**
 
 - A tower link that is cut during a stall, after that stall's stand-in has started, gets no further start. The edge cannot tell it from an earlier cut. The cluster keeps five senders.
-- While no edge serves a block, its standbys do not watch a stand-in that no edge has listed, and cannot tell a cut tower link. A new edge can also appoint a phone whose radio failed at the old one.
-  The property test with a failed edge therefore spares stand-ins, and allows 2 s for a cut link. Of 250 further runs, 2 were late; none of 250 without a failed edge.
+- While no edge serves a block, its standbys cannot tell a cut tower link. A new edge can also appoint a phone whose radio failed at the old one.
+  The property test with a failed edge therefore allows 2 s for a cut link. It [includes stand-ins now](../roster.md#unseen-seeds-at-9013a67c), and 3 of 200 runs are late; none of 300 without a failed edge were at 9013a67c.
 - A standby whose link stalls just as it is appointed for such a crash delays the start: twice in about 13,000 failovers of the grid, by up to 120 ms.
 
 A new head sends the lost head's oldest stripes first, which no phone may need. That made 9 of about 10,000 starts late, because the grid's cycle was just below the 250 ms from which a new head also sent new video out of turn.
