@@ -19,6 +19,8 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Slots as staggered lanes, chosen by a coverage model](slot-planner.md)
 - [The capacity under spatial reuse](reuse-capacity.md)
 - [Full transmissions, and what a segment really costs](full-frames.md)
+- [Headroom in a bowl](bowl-headroom.md)
+- [Why video froze at a goal](faults-at-a-goal.md)
 
 ## Bitrate and the tower
 
@@ -163,10 +165,13 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 ## Tests and measurements
 
 - [The baseline commit](baseline.md)
+- [The round against da272c7e](release-comparison.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [The random fault campaign](fault-campaign.md)
 - [The operating envelope](operating-envelope.md)
 - [Fuzzing parsers and state machines](fuzzing.md)
 - [Protocol unit tests and review](protocol-tests.md)
+- [Tests that became weaker after da272c7e](test-review.md)
 - [Independent promise check](promise-check.md)
 - [The promise check at 03d91a99](promise-check-03d91a99.md)
 - [Timings on an idle machine](quiet-machine-timings.md)
