@@ -184,4 +184,4 @@ A session cost 200 us/s in that run, and 275 with 40,000 phones. The difference 
 1. Fewer messages. Heads' heartbeats with their answers are a third of all system calls, and members' delivery reports a twelfth. Neither was batched: both intervals belong to the failover and the rate control.
 2. Encode a tick's window symbols together. `Encoder.writePayloads` shares its tables between rows, but needs the symbols of several clusters.
 3. A redirected phone can find its old connection in TCP's retransmission backoff after a partition, leave after 230 ms, and return: 2 of 1,000 moved three times. Off duty, it could wait as it does for a handshake.
-4. With too few cores the enrolment does not degrade, but collapses: a run of 40,000 with 1,078 s of steal never enrolled all, and had gaps of 24 s. [Three of its causes](edge-selection.md#collapse-of-a-cold-enrolment) have changes.
+4. With too few cores the enrolment does not degrade, but collapses: a run of 40,000 with 1,078 s of steal never enrolled all, and had gaps of 24 s. [Three of its causes](edge-selection.md#collapse-of-a-cold-enrolment) have changes, and [so have the others](enrolment-admission.md).

@@ -48,15 +48,11 @@ All seven processes on two cores, one run each; the third change plays no part a
 | 4,000 | Before | Incomplete | 2,578 | 8,511 | 25,605 |
 | 4,000 | After | Incomplete | 429 | 7,884 | 24,007 |
 
-**This suggests a quicker recovery, and is no cure.** Phones reconnect as often as before, and move more often during the enrolment. In such a run, compiler threads take half of an edge's CPU time. Not tried:
-
-- A Leave has no answer, so a phone that returns after 15 s closes its healthy connection and pays another handshake.
-- Pings on established connections keep their rate however long the round trip is, so an overload raises the load.
-- An edge could limit its concurrent handshakes, and could compile its code on synthetic phones before it listens.
+**This suggests a quicker recovery, and is no cure.** Phones reconnect as often as before, and move more often during the enrolment. In such a run, compiler threads take half of an edge's CPU time.
+[A later entry](enrolment-admission.md) has the cure.
 
 ## Costs and what is left
 
 - With 50 blocks per edge, the last one returns after 15 s. A member that has left by mistake for over 1 s waits as long, and for up to two of its status intervals.
 - A phone without duty needs 5 s instead of 1 s to enrol at the backup if its preferred edge is paused.
 - A head still leaves an edge that is silent for 0.3 s, whatever the reason, so a machine without free cores still makes blocks move.
-- A resumed edge answers seconds-old pings, and those still count as round trips.
