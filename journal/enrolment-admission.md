@@ -18,13 +18,13 @@ A cold enrolment on too few cores [never recovered](crowd-on-hosts.md): phones w
 | 50 of 2,000 members noticed a partition only after 15 s. The edge had been paused before, and its late answers had counted as round trips. | An answer of another edge that later ones have overtaken by 1 s is no sample. |
 | A phone that returned after 15 s closed its healthy connection, because a Leave has no answer. | `ResponseTimer`, which the client and the generator now share. |
 
-The last two causes were inferred from the times of the moves and from the code. Each change to the selection has a case in `EdgeReturnTest` that failed before.
+The last four causes were inferred from the times of the moves and from the code. Each change to the selection has a case in `EdgeReturnTest` that failed before.
 Only the inlining and the encoder were measured alone on real processes.
 
 ## Results
 
 All processes shared five cores of a 32-vCPU Xeon at 2.8 GHz, whose other cores had a load of 40 to 70, with steal. Equal runs differ by a factor of two.
-Old (9013a67c) and new ran alternately. The new build publishes eight renditions instead of six. No run had a wrong symbol, a wrong record or a lost acknowledgement.
+Old is 9013a67c; the runs with 3,000 phones alternated. The new build publishes eight renditions instead of six. No run had a wrong symbol, a wrong record or a lost acknowledgement.
 
 | | Old, 3,000 phones | New | Old, 6,000 | New |
 |---|---|---|---|---|
@@ -42,12 +42,22 @@ Blocks still have gaps of seconds during such an enrolment, in which the generat
 With each edge confined to one core and 3,500 phones, the heads alone overload it. The enrolment then had 4 moves, and the following 21 s had 18. But with the pause of 20 ms, only 3,200 of 7,000 phones had enrolled
 after 80 s, although the handshakes were not the cause of the lag. The pause was therefore shortened to 5 ms, in c66a5404; that run was not repeated.
 
+`crowd-faults 3000`, one run of the final build; the failed edge has 1,500 phones. Longest stripe gap in ms, moves, and most moves of one phone:
+
+| Server | Killed | Restarted | Paused | Resumed | Cut off | Reconnected |
+|---|---|---|---|---|---|---|
+| Leader | 686; 0; 0 | 248; 0; 0 | 870; 0; 0 | 150; 0; 0 | 667; 0; 0 | 150; 0; 0 |
+| Edge | 899; 1,500; 1 | 697; 1,508; **3** | 545; 1,500; 1 | 317; 1,500; 1 | 518; 1,500; 1 | 354; 1,500; 1 |
+
+An earlier run with 4,000 phones, under the profiler and before the sixth and seventh changes, had up to 211 moves per fault of the leader, and gaps of up to 1,452 ms. The old build's faults and `fan-rush` were not run at this size.
+
 Paired simulations, seeds 1 to 3: `origin-link-cuts` has equal figures, and `origin-outage`, `origin-faults` and `head-and-server-faults` have the same `full_share` within 0.002.
 `edge-flapping` and `congested-edge-crash` had equal figures after the first five changes, and were not paired again.
 
 ## CPU time per session
 
-**The aim of a third less is missed: a warm edge takes about a fifth less at the top rendition, and probably a tenth in a bowl.** Two edges of one run, with 1,500 phones each, are the most reliable comparison here.
+**The aim of a third less is missed: a warm edge takes about a fifth less in a small venue, and probably a tenth less in a bowl.**
+The fifth is the product of the three comparisons below, each between two edges of one run with 1,500 phones each. The tenth is an estimate from the share of the encoding.
 
 ### Inlining
 
@@ -67,9 +77,9 @@ G1 on huge pages saved 4 % against ZGC, with a pause of 12 ms every 0.8 s, and w
 
 ### Window symbols
 
-At the top rendition, encoding was 35 % of an edge and 40 % of the generator; in the bowl of [40,000 phones](crowd-load.md) it was 12 %. Two thirds of it were two copies of each source symbol,
+With 2,400 phones, encoding was 35 % of an edge and 40 % of the generator; in the bowl of [40,000 phones](crowd-load.md) it was 12 %. Two thirds of it were two copies of each source symbol,
 and clearing and folding the buckets once per generation. `PackedEncoder` keeps each generation as words, and sums a whole window in one set of buckets. The symbols are the same.
-Encoding was then 11 % of an edge's profile, at a rendition that was not recorded. The packed copies double the memory of the generations that are coded.
+Encoding was then 11 % of an edge with 4,000 phones in the venue. The renditions were not recorded, and may differ. The packed copies double the memory of the generations that are coded.
 
 ### What is left
 
@@ -92,6 +102,7 @@ A member sends one delivery report a second, and those are about a third of the 
 
 ## Open
 
+- A few phones move three times when they return to a restarted, cold edge.
 - After a partition, a phone can find its old connection in TCP's retransmission backoff, and move three times.
 - A queue of over 15 s makes its phones reconnect and lose their position, and again after 30 s.
 - Nothing sheds heads when they alone overload an edge.

@@ -54,14 +54,14 @@ The first budget counted all broadcasts, so the plans of pushed replays could ha
 ## The tail is a cold leader's backlog
 
 The report now prints which cameras are late in each second, and the longest stall of the disk and of the generator. Eight runs with eight renditions had 10 or 20 edges, on five cores of a busy Xeon, with all data in memory.
-Every one had all 16 cameras late during the warm-up. The disk and the generator stalled for at most 8 ms where that was read.
+Every one had all 16 cameras late during the warm-up. The disk and the generator stalled for at most 13 ms during the measurement.
 
 | Runs | The backlog ended | Publication lag p99, ms |
 |---|---|---|
 | Three; one with less inlining | At second 30 or 31 | 50, 427, 1,351 |
 | One with 10 edges | At second 41 | 6,392 |
 | Two; one with a profiler | Not within 50 s | 14,174, 14,379 |
-| A pre-touched heap; huge pages | Not within 50 s, and several replicas had long collections | 31,189; 24,058 |
+| A pre-touched heap; huge pages | Not within 50 s | 31,189; 24,058 |
 
 So a tail of seconds needs neither 200 edges, nor their shared process, nor a disk. The measurement begins at second 30, while the leader still works off its cold start. Its thread then took 0.9 cores:
 34 % to copy, store and send the chunks to the followers, 21 % to hash and cut them, and 3 % to push them to the edges. Why three backlogs ended so close to second 30 is not known.
