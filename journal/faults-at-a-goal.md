@@ -55,6 +55,21 @@ The whole 920002 rose from 0.977 to 0.9985, with the trimming. The whole stands,
 | **4.5 copies** | 3.66, 3.73 | 1, 1 | 757, 804; 354, 242 | 177, 170; 0, 0.001 | 38, 41 |
 | `cameras-stand.json`, seed 921, three copies | 3.73 | 1 | 661; **351** | | 29 |
 
+The goal family on new seeds, whole and with the default payload, at 1b35417. No promise broke. Seed 940009 was stopped before its end, and these seeds have no run of the earlier code.
+
+| Seed | Mbit/s; share of `ideal_mbps` | Motion | Clip start p95, ms | Tower peak, Mbit/s |
+|---|---|---|---|---|
+| 940001 | 3.58; 90 % | **0.9885** | **3,151** | 61 |
+| 940002 | 2.52; 90 % | 0.9999 | 666 | 17 |
+| 940003 | 0.40; 104 % | **0.9963** | **2,657** | 23 |
+| 940004 | 3.06; 87 % | **0.9979** | 1,578 | 59 |
+| 940005 | 3.77; 96 % | 0.9994 | 1,602 | 43 |
+| 940006 | 2.33; 79 % | 1 | 754 | 31 |
+| 940007 | 1.09; 69 % | **0.9847** | 844 | 100 |
+| 940008 | 4.03; 101 % | 1 | 688 | 43 |
+
+So half still miss 0.998, at a mean of 0.996. Seeds 940004, 940005 and 940007 also report `idle_load`: 1.1 to 1.7 Mbit/s on the tower after the last deadline, against a limit of 1. None of this is traced.
+
 ## What failed
 
 The first four are switches in commit d8380cf0 (branch `goal-variants`), or variants of them.
