@@ -31,7 +31,7 @@ It runs the real edge, recorder and builder, with the records in memory. Real fi
 | Seed 3 | 141.2, 142.3 (-0.8 %) | -0.9 % | 0.9988, 0.9930 |
 | Seed 1, both edges crash together | 137.0, 139.3 (-1.7 %) | Not compared | **0.9947, 0.9721** |
 
-The last row misses the goal of 2 %. It was the test's first draft, which omitted the count of edges to crash, and allowed the share only 0.002; the test now allows 2 %.
+The last row missed the goal of 2 %, until [phones repeated their reports](bugs/bug-lost-playback-reports.md); the test now has that outage too, beside the other faults, and passes. It was the test's first draft, which omitted the count of edges to crash, and allowed the share only 0.002; the test now allows 2 %.
 I had guessed that a phone keeps its counts while it has no edge. It resets them with every status, also one that never arrives, so the report loses most skipped segments of an outage.
 The report says that its shares are too high then. The shortfall in minutes is a few seconds per phone and fault, plus the end of the run, so a short run is further off.
 
@@ -46,11 +46,12 @@ Generated records of three hours, 1,000 blocks, 10 stands and 20 edges in one pr
 | The same with the parallel collector | 10.4, 10.5, 8.7 s |
 | The same, repeated when the machine was less busy | 4.7, 4.4, 4.5 s |
 
+With plays and delay, and the same counts on two real edge processes, the whole command took 6.4, 7.2 and 5.2 s. It shared two cores with those edges. Its minutes watched equal the generator's sum.
+
 ## Cost and next steps
 
 An edge writes and syncs one file a second on its own thread, and does one hash lookup and one sum per status. Neither was timed.
 
-- Phones should send cumulative counts, or keep them until the edge has answered. That closes the last row above.
 - An edge's records have no second copy, and nothing deletes those of old matches.
 
 ## Plays and delay

@@ -47,4 +47,24 @@ cut without polling; the HTTP handler only sleeps until 200 ms before the out po
 | One rendition of 4 Mbit/s, 3 runs | 169-170 ms | 177-180 ms | 216-251 ms |
 | Six renditions, 12.4 Mbit/s each, 4 runs | 170-174 ms | 178-189 ms | 219-312 ms |
 
-In the three runs that recorded it, only the first moment exceeded 200 ms. Class loading is the likely cause; it was not profiled.
+In the three runs that recorded it, only the first moment exceeded 200 ms.
+
+## The first moment
+
+`-Xlog:class+load` showed where the first moment is cold after its out point. The leader loads the cutter, the clip and its record,
+and links their lambdas and `equals`. Both followers then do that for the parsers, and the answering replica builds Jackson's serialisers.
+
+| Option | Verdict |
+|---|---|
+| Cut and withdraw a real moment at the start | Not built: it would stand in the log and the audit log, and no camera runs yet. |
+| A dry run of the planner on the first video | Not built: it warms only the leader, and delays its protocol thread. |
+| **Each replica encodes a sample request, log entry and answer before it opens its API** | Chosen (`MomentWarmUp`). `AngleCutter`, `ClipCutter` and the HTTP response stay cold, because they need a match or a request. |
+
+The gain is not proven. One replica, one edge and 16 cameras of 0.4 Mbit/s shared two cores of a heavily loaded host. Three alternating runs of 20 moments gave:
+
+| Build | First moment, ms | Median, ms | Over 200 ms, of 20 |
+|---|---|---|---|
+| 9013a67c | 339, 290, 523 | 195, 201, 197 | 5, 10, 8 |
+| With the warm-up | 211, 344, 325 | 197, 194, 193 | 5, 6, 7 |
+
+The noise is as large as the effect. With three replicas and eight renditions on four cores of that host, neither build gave a result within 45 s; that was not traced.
