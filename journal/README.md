@@ -127,6 +127,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [A compacted log beside the log](log-compaction.md)
 - [A crowd on several hosts](crowd-on-several-hosts.md)
 - [100,000 sessions on several hosts](crowd-on-hosts.md)
+- [An overloaded enrolment](enrolment-admission.md)
 
 ## Access
 
