@@ -44,11 +44,18 @@ Two further complete recordings were refused:
 - In MPEG-PS, a change of one track cost a frame of video or 120 ms of sound.
 - Truncated MPEG-PS, and an HLS segment that lacks only its last frame, passed the check.
 
-### Open
+## A short pause in MPEG-PS
 
-Of seeds 2000 to 2800, the 185 with MPEG-TS, MPEG-PS or HLS of MPEG-TS ran. Three of the 62 with MPEG-PS lose sound without an error, below the check's 150 ms: 2276, 2575 and 2666.
-In each, the timestamps pause for 0.8 s at a change of the video's size, and the new piece's sound precedes its video. In the first two, the old part decodes that sound, and about one frame of AC-3 is wrong where the part ends, probably because it spans two packs. The third lacks 120 ms of MP2, and is not traced.
-No fix was tried. Repeating the last audio packet in the new part would need an overlap filter for sound.
+Of seeds 2000 to 2800, the 185 with MPEG-TS, MPEG-PS or HLS of MPEG-TS ran. Three of the 62 with MPEG-PS lost up to 120 ms of sound, which the check allows: 2276, 2575 and 2666.
+In each, the timestamps pause for 0.8 s at a change of the video, and the new piece's first pack is sound. Only a jump of the clock by 1.5 s marked a splice, so that pack went to the old part, and the new one started within a frame.
+
+| Option | Result |
+|---|---|
+| The standard's limit of 0.7 s for a step of the clock | All three still failed: the clock steps by only 0.3 to 0.5 s. |
+| A system header after a padded packet | Not built: a muxer that pads each packet would restart the decoder at every group. |
+| **A step of the audio's timestamps that exceeds the previous one by 0.2 s** | All three pass, and so do 46 further seeds with pauses of 0.2 to 0.6 s. As before, the packet must start with a frame. |
+
+Where the video changes while one stream of sound goes on, its frame at the boundary can still be cut. The property test has no such source.
 
 ## A change of size
 

@@ -36,6 +36,9 @@ final class ProgramStreamDemuxer implements Demuxer {
 
   private static final int MAX_HELD_BYTES = 32 << 20;
 
+  /** By so much, a step of the audio's timestamps exceeds the previous one at a pause. */
+  private static final long MIN_PAUSE_US = 200_000;
+
   /** Video without a recognised entry point in so many packets is left to ffmpeg's probe. */
   private static final int MAX_UNRECOGNISED_PACKET_COUNT = 4096;
 
@@ -49,9 +52,11 @@ final class ProgramStreamDemuxer implements Demuxer {
     private long startUs = DecoderLog.NO_TIMESTAMP;
     private int packetCount;
 
-    /** The values of {@code clockJumpCount} at the latest packet and at the latest splice. */
+    /** The value of {@code clockJumpCount} at the latest packet. */
     private int seenJumpCount;
 
+    private long latestUs = DecoderLog.NO_TIMESTAMP;
+    private long latestStepUs;
     private int spliceNumber;
     private @Nullable MpegCodec codec;
 
@@ -59,6 +64,17 @@ final class ProgramStreamDemuxer implements Demuxer {
       this.id = id;
       this.video = video;
       this.firstPacketNumber = firstPacketNumber;
+    }
+
+    /** Returns whether {@code timestampUs} follows a pause of the audio. */
+    boolean recordTimestamp(long timestampUs) {
+      if (video || timestampUs == DecoderLog.NO_TIMESTAMP) {
+        return false;
+      }
+      long previousStepUs = latestStepUs;
+      latestStepUs = latestUs == DecoderLog.NO_TIMESTAMP ? 0 : timestampUs - latestUs;
+      latestUs = timestampUs;
+      return previousStepUs > 0 && latestStepUs - previousStepUs > MIN_PAUSE_US;
     }
   }
 
@@ -80,6 +96,7 @@ final class ProgramStreamDemuxer implements Demuxer {
   private long packetNumber;
   private long clockUs;
   private int clockJumpCount;
+  private int spliceCount;
 
   ProgramStreamDemuxer(Input input) {
     this.input = input;
@@ -217,8 +234,10 @@ final class ProgramStreamDemuxer implements Demuxer {
       found = MpegCodec.findAudio(bytes, header.payloadOffset(), /* aligned= */ false);
     }
     // A splice starts a new part, because frames span packets and few have timestamps.
-    if (stream.seenJumpCount != clockJumpCount && startsWithFrame(stream, found, bytes, header)) {
-      stream.spliceNumber = clockJumpCount;
+    boolean paused = stream.recordTimestamp(header.decodingUs());
+    if ((paused || stream.seenJumpCount != clockJumpCount)
+        && startsWithFrame(stream, found, bytes, header)) {
+      stream.spliceNumber = ++spliceCount;
     }
     stream.seenJumpCount = clockJumpCount;
     stream.codec = found == null ? stream.codec : found;

@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gareplay.server.ingest.SplicedSource.Container;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A spliced recording gives every frame and all its sound, or an error; a well-formed one gives no
@@ -54,8 +52,9 @@ class SplicePropertyTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  // MPEG-PS: a change of size, and splices within a group. MPEG-TS: video on the PID of sound.
-  @ValueSource(longs = {66, 274, 885, 1508})
+  // MPEG-PS: a change of size, splices within a group, and a short pause after which sound leads.
+  // MPEG-TS: video on the PID of sound.
+  @ValueSource(longs = {66, 274, 885, 2666, 1508})
   void savesEverythingOrFails(long seed) throws IOException {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Container container = List.of(Container.values()).get((int) (seed % Container.values().length));
@@ -88,12 +87,6 @@ class SplicePropertyTest {
             slot ->
                 windows.stream().filter(slot::equals).count()
                     >= (source.isEdge(slot) ? MIN_EDGE_WINDOW_COUNT : MIN_WINDOW_COUNT));
-  }
-
-  @Test
-  @ExpectedToFail("A frame of AC-3 at the boundary of two parts is lost")
-  void keepsAllSoundThatLeadsAChangeOfVideoInMpegPs() throws IOException {
-    savesEverythingOrFails(2276);
   }
 
   /** Returns the slot of the loudest tone in each window that has sound. */
