@@ -60,6 +60,8 @@ The withheld video of a fan's camera (a56a447c) survived emptying each replica i
 
 ## Open
 
+[The next check](promise-check-traced.md) traced these.
+
 - **Three skips came 126 to 321 ms after their deadline**, each within seconds of an edge's return. The operating system had not stalled those phones' processes, but their protocol threads may have lacked a core or waited for the disk. Not traced, and not repeated on an idle host.
 - One deadline was 160 ms later than the acknowledgement plus the playout delay, while 22 JVMs started. The origin predicts the time of publication, and the manual allows one sync of error.
 - A phone that resumed from a pause 1 s into an outage of the origin skipped a segment that was published 5 s later. All phones skipped one that was captured 4 s later, while all servers restarted with wrong clocks.
