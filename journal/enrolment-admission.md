@@ -54,6 +54,27 @@ An earlier run with 4,000 phones, under the profiler and before the sixth and se
 Paired simulations, seeds 1 to 3: `origin-link-cuts` has equal figures, and `origin-outage`, `origin-faults` and `head-and-server-faults` have the same `full_share` within 0.002.
 `edge-flapping` and `congested-edge-crash` had equal figures after the first five changes, and were not paired again.
 
+### 60,000 phones on 32 cores
+
+**The admission does not get 60,000 phones through an enrolment that saturates their machine.** One run of `benchmarks/run crowd 60000` at 671a448b, on the same Xeon without other load.
+During the run, 0.7 cores were idle and 3.7 were steal. The [earlier run](crowd-load.md#on-32-idle-cores) of this size enrolled all in 84 s, but on an EPYC with less steal and six renditions, so the two do not compare the builds.
+
+| Figure (limit) | Measured |
+|---|---|
+| Enrolment of all, s (60) | Not within the run's 81; 34,499 had no edge at the end |
+| Moves in the first 60 s; in the last 21 (0); most of one phone in those | 9,346; 7,256; 4 |
+| Longest stripe gap in the last 21 s, ms (1,000) | 6,340 |
+| First stripe p50; p99, ms (20) | 1,170; 5,180 |
+| Cores of the replicas; 12 edges; the generators | 1.4; 18.9; 9.4 |
+| Generator's lag p99, ms | 2,874 |
+| Heads per block, of at most five intended | 8.8 |
+| Unverified symbols, % (10) | 51 |
+| Wrong symbols, wrong records, lost acknowledgements | 0 |
+
+The cores are what a saturated machine granted, not what 60,000 sessions need. The generators were starved too, so the delays and moves are partly their own.
+Sockets in TIME_WAIT rose to 153,000 before the end, so connections were still closed and opened in a loop. That was not traced; the reconnection after 15 s in the queue is a candidate.
+No run on several hosts followed, so whether 100,000 sessions enrol within 60 s on enough cores remains unmeasured.
+
 ## CPU time per session
 
 **The aim of a third less is missed: a warm edge takes about a fifth less in a small venue, and probably a tenth less in a bowl.**
