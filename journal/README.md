@@ -180,6 +180,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [The goal rush in real time](goal-rush-in-real-time.md)
 - [An independent test of the fixes](independent-test-of-fixes.md)
 - [The promise check after the redesign](promise-check-goal.md)
+- [The causes of the promise check's violations](promise-check-traced.md)
 
 ## Code and build
 
