@@ -4,6 +4,17 @@ The manual's [benchmarks](../docs/benchmarks.md) are from one commit. These are 
 
 ## Virtual time
 
+### Four cameras in a bowl and a stadium
+
+Each has one run, from before the [reserve for several cameras](bowl-headroom.md). `goal-stadium.json` ran whole at `3b31bbc` on the unseen seed 921, and broke no promise. `goal-bowl.json` ran for 36 s near `00809df`, on seed 21 and with `--payload count`.
+
+| Figure | goal-bowl, 40,000 phones (target) | goal-stadium, 98,845 phones (target) |
+|---|---|---|
+| `played_mbps` | 2.58 (2.2) | **1.44** (1.65) |
+| `motion_share`; worst cluster | **0.9932**; 0.906 (0.999) | **0.9919**; **0.833** (0.999; 0.98) |
+| `wait_p50_ms`; `wait_p99_ms` | 590; **1,849** (p99 1,200) | 421; **1,854** (450; 1,200) |
+| `clip_mbps`; `clip_start_p95_ms` | 2.44; **2,650** (1.8; 1,500) | 1.51; 2,314 |
+
 ### One camera
 
 Except for that of `0a7fc5d`, these rows predate the present allocator, supply and roster.

@@ -2,6 +2,39 @@
 
 Each pair ran alternately on an idle machine with 32 vCPUs. Simulated figures are deterministic.
 
+## The main job
+
+da272c7e against the protocol of 0f14f857, on the unseen seeds 941, 942 and 943. The three scenarios ran side by side. The host withheld 346 vCPU-seconds from the release's first run, and under 2 from each other run.
+The release has no [shared checksum](long-frames.md), which favours it by 10 to 14 %.
+
+| Scenario | Figure | da272c7e | Now |
+|---|---|---|---|
+| cameras-stand | `played_mbps` | 1.74, 1.06, 1.33 | 3.76, 3.81, 3.72 |
+| | `motion_share` | 0.9976, 1, 0.9999 | 1, 0.9999, 1 |
+| | Wait p99, ms | 1,503, 813, 1,065 | 630, 727, 677 |
+| | Switch p95, ms | 373, 109, 297 | 234, **144**, 297 |
+| | Tower peak, Mbit/s | 87, 88, 91 | 30, 31, 31 |
+| | Core-seconds | 1,147, 816, 901 | 542, 543, 553 |
+| goal-stand | `played_mbps` | 1.19, 1.23, 1.47 | 3.68, 3.69, 3.67 |
+| | `motion_share` | 0.9984, 0.9987, 0.9977 | 1, 1, 0.9999 |
+| | `clip_mbps` | 1.16, 0.47, 0.51 | 3.58, 3.67, 3.60 |
+| | Clip start p95, ms | 8,652, 809, 2,471 | 228, 402, 171 |
+| | Switch p95, ms | 1,071, 134, 504 | 275, **306**, 344 |
+| | Tower peak, Mbit/s; broken promises | 76, 88, 91; 0, 1, 0 | 37, 34, 37; none |
+| match-day, 200 ms | `played_mbps` | 2.29, 2.04, 2.23 | 3.08, 3.19, 3.06 |
+| | `motion_share` | 0.9965, 0.99997, 0.99998 | 0.99994, **0.99991, 0.99994** |
+| | Wait p50, ms | 411, 353, 340 | **437, 452, 426** |
+| | Wait p99, ms | 1,155, 807, 792 | 1,050, **1,133, 1,034** |
+| | `tower_copies` | 0.53, 0.42, 0.40 | 0.25, 0.27, 0.25 |
+| | Failover, median; longest, ms | 595, 584, 580; 707, 714, 3,393 | 383, 377, 382; 699, 510, 557 |
+| | False takeovers; broken promises | 149, 131, 102; 0, 0, 2 | 14, 22, 13; none |
+| | Wall time, s | 559, 475, 495 | 242, 246, 248 |
+| | Core-seconds | 7,487, 6,683, 7,033 | 3,517, 3,563, 3,604 |
+
+**Bold** is worse than the release. By medians, the stands play 2.8 and 3.0 times the bitrate, and match day 1.4 times. Match day costs 0.51 of the CPU time and 0.50 of the wall time, and cameras-stand 0.60 of the CPU time.
+
+The release has none of the server benchmarks, so they have no pair. [The enrolment](enrolment-admission.md) is paired with 9013a67c.
+
 ## Small venues
 
 da272c7e against 9013a67c, on the unseen seeds 931 to 933, with the same scenario files for both. No promise broke on either side.

@@ -83,3 +83,8 @@ All seven took 6,896, 6,936 and 6,566 core-seconds, against 7,702, 7,353 and 6,8
 
 Scaled by the phones, the channel's limit is about 870 core-seconds, so the run takes 19 times that. The phones are 93 % of the tasks and of the tail: with four cameras a phone costs 3.1 ms per second, and on match day about 1.8.
 A segment's wait after its capture is 421 ms at the median and 1,854 ms at the 99th percentile.
+
+## At the end of the round
+
+[Paired with da272c7e](release-comparison.md#the-main-job), match day takes 242 to 248 s and 3,517 to 3,604 core-seconds, beside two smaller simulations: half of the release's.
+That is 25 times the channel's limit in wall time, and 12 times in CPU time. The phases were not recorded for these runs.
