@@ -59,6 +59,21 @@ The release has no [shared checksum](long-frames.md), which favours it at 40 MHz
 
 cluster, stand, head-churn, pollution and rejoin play in full on both sides, with waits within 110 ms of each other.
 
+Eleven of them ran again on the final protocol, with seeds 944 to 946:
+
+| Scenario | Figure | da272c7e | Now |
+|---|---|---|---|
+| half-time | `played_mbps` | 3.88, 3.27, 2.65 | 3.94, **2.76**, 2.89 |
+| | `motion_share`; broken promises | 0.9935, 0.9976, 0.9971; 0, 1, 1 | 0.9999, **0.9949, 0.9916**; none |
+| radio-blackout | `motion_share`; `tower_copies` | 0.76 on each; 0.42 to 0.46 | **0.69, 0.70, 0.67; 0.62 to 0.65** |
+| radio-overload | `motion_share` | 0.52 on each | **0.48** on each |
+| starved-tower | `motion_share` | 0.40, 0.36, 0.40 | **0.28**, 0.40, **0.36** |
+| shadowed-members | `motion_share` | 0.958, 0.993, 0.999 | 0.970, 0.9996, **0.978** |
+| head-churn | Longest failover, ms | 806 to 832 | 396 to 428 |
+| basic-rate | Wait p99, ms | 1,251 to 1,285 | 878 to 1,005 |
+
+cluster, stand, uneven-stands and old-replays play in full on both sides. The three overloaded scenarios keep nearly the same share of key frames.
+
 ## The release with its cameras ranked by audience
 
 The same seeds, with the research prototype's patch and only its ranking switched on. It has no shared checksum either, which costs 10 to 14 %.
