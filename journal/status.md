@@ -57,7 +57,7 @@ Only the first two rows have run since [the admission of handshakes](enrolment-a
 | Benchmark | Target | Latest | Met |
 |---|---|---|---|
 | `crowd 6000` on five cores, two runs | Enrolment without oscillation | 20 and 40 s, no later move. Before: never, with about 3,000 moves | Yes |
-CROWD
+| `crowd 60000` on 32 saturated vCPUs, [one run](enrolment-admission.md#60000-phones-on-32-cores) | Enrolment 60 s; p99 20 ms | 34,499 phones without an edge after 81 s; 5.2 s. An earlier commit enrolled them in 84 s on a faster machine, so a regression is not excluded. | No |
 | `crowd`, 100,000 on [15 machines](crowd-on-hosts.md), three runs | p99 20 ms; 24 cores; enrolment 60 s | 1.6 to 5.6 s; 28 to 33; 160 s or never. Nothing was lost. | No |
 | `crowd 40000`, three runs | p99 20 ms | 20.5 to 26; 11 to 12 cores | No |
 | `crowd-faults 40000` | One move per fault, no gap of 1 s | Up to 3 moves, 1,059 ms. With 3,000 phones on the final code: 3 moves, 899 ms | No |
@@ -92,5 +92,5 @@ CROWD
 1. **A server fault on a full channel** freezes random venues: a slow tower during an edge's outage, or a playout delay of 1 s ([causes](faults-at-a-goal.md#open)).
 2. **A bowl's slow start** costs match day its 3.1 Mbit/s on some seeds, and the 20 MHz bowl more. 190 ms of its median wait are not traced ([ledger](bowl-ledger.md)).
 3. **Capacity returns slowly after a failure,** which is the likely reason why four small venues play less than in the release.
-4. **An edge's CPU per session** fell only by a tenth to a fifth. Control messages are not batched further.
+4. **An enrolment on a saturated host** still fails at 60,000 phones, and an edge's CPU per session fell only by a tenth to a fifth. Control messages are not batched further.
 5. **The real-time medium** has one thread for its channel.
