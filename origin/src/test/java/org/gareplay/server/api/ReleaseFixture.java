@@ -28,7 +28,7 @@ import org.gareplay.server.transport.KeyDirectory;
  * The files that an earlier release wrote in {@code create-RELEASE-fixture}. No test performs a TLS
  * handshake, so the expiry of their certificates has no effect.
  */
-final class ReleaseFixture {
+public final class ReleaseFixture {
   interface ReplicaAssertion {
     void checkReplica(LoopbackOrigins origins, int id) throws Exception;
   }
@@ -39,7 +39,7 @@ final class ReleaseFixture {
     this.directory = directory;
   }
 
-  static ReleaseFixture extractFixture(String release, Path directory) throws IOException {
+  public static ReleaseFixture extractFixture(String release, Path directory) throws IOException {
     try (ZipInputStream archive =
         new ZipInputStream(
             ReleaseFixture.class.getResourceAsStream("release-" + release + ".zip"))) {

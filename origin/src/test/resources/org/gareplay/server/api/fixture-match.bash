@@ -64,7 +64,7 @@ publish_video --stream goal --spool goal-spool --segment-ms 1000 --segments 2
 "$gareplay" stream stop goal
 feed=$(call_api_as_fan "feeds?title=Stand" -X POST | grep -o 'fan-[0-9a-f]\{11\}')
 "$gareplay" clip approve "$feed"
-call_api_as_fan "feeds/$feed/data" --data-binary @feed.webm
+call_api_as_fan "feeds/$feed/data?offset=0" --data-binary @feed.webm
 
 # Records the API's answers, stops the match, and archives it with a backup and a spool.
 write_archive() {

@@ -1,0 +1,112 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.gareplay.server.publisher.PublisherClient;
+import org.gareplay.server.transport.Json;
+import org.junit.jupiter.api.Test;
+
+/** This release adds uploads in pieces, moments, accounts, seats and withheld video. */
+class ReleaseA869f147FixtureTest extends EncryptedReleaseFixtureSuite {
+  private record StoredUpload(String name, String ticket) {}
+
+  ReleaseA869f147FixtureTest() {
+    super("a869f147", "upload-9fcbe14f85", "tickets.csv", "expected/match-tickets.csv");
+  }
+
+  @Test
+  void shouldServeMomentsAccountsAndWithheldFeedSegments() throws Exception {
+    Path venue = directory.resolve("later");
+    try (LoopbackOrigins origins = new LoopbackOrigins(venue)) {
+      JsonNode moment = readLater("clips").findParent("moment");
+      assertThat(moment.findPath("angles")).hasSize(2);
+      JsonNode served = origins.requestAsOperator(1, "GET clips/" + moment.path("name").asText());
+      assertThat(served.properties()).containsAll(moment.properties());
+      assertThat(origins.requestAsOperator(1, "GET audit").path("entries"))
+          .containsAll(readLater("entries").path("entries"));
+      assertThat(List.of("anna", "boris"))
+          .map(name -> getStatusCode(origins, Files.readString(venue.resolve(name + ".token"))))
+          .containsExactly(200, 401);
+      String feedName = Files.readString(venue.resolve("feed-name"));
+      assertThat(origins.requestAsOperator(2, "GET feeds/" + feedName + "/withheld").path("tokens"))
+          .isNotEmpty()
+          .isEqualTo(readLater("withheld").path("tokens"));
+    }
+  }
+
+  @Test
+  void shouldContinueTheUploadsOfEveryState() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory.resolve("later"))) {
+      StoredUpload receiving = findUpload("receiving");
+      byte[] file = Files.readAllBytes(directory.resolve("later/receiving.mp4"));
+      int offset = requestUpload(origins, "receiving").path("stored_bytes").asInt();
+      assertThat(offset).isEqualTo(256 << 10);
+      LoopbackOrigins.parseSuccess(
+          origins.sendRequest(
+              0,
+              receiving.ticket,
+              "POST uploads/" + receiving.name + "/data?offset=" + offset,
+              Arrays.copyOfRange(file, offset, file.length)));
+
+      for (String key : List.of("receiving", "checking", "pending")) {
+        LoopbackOrigins.waitUntil(
+            () -> requestUpload(origins, key).path("state").asText().equals("accepted"));
+      }
+      origins.approveUpload(0, findUpload("pending").name);
+      for (String key : List.of("transcoding", "pending")) {
+        String name = findUpload(key).name;
+        LoopbackOrigins.waitUntil(
+            () -> ReleaseFixture.listPublishedClips(origins, 0).contains(name));
+        assertThat(ReleaseFixture.readClipHashes(origins, 0, name))
+            .isEqualTo(ReleaseFixture.readClipHashes(origins, 0, findUpload("transcoding").name));
+      }
+      assertThat(requestUpload(origins, "refused").path("state").asText()).isEqualTo("refused");
+      assertThat(ReleaseFixture.listPublishedClips(origins, 0))
+          .doesNotContain(findUpload("deleted").name, findUpload("withdrawn").name);
+    }
+  }
+
+  @Test
+  void shouldPublishAWithheldSpool() throws Exception {
+    Path venue = directory.resolve("later/next-match");
+    try (LoopbackOrigins origins = new LoopbackOrigins(venue)) {
+
+      try (PublisherClient release =
+          PublisherClient.startRelease(
+              origins.venue, origins.keys, "live", venue.resolve("spool"), manifest -> {})) {
+        assertThat(release.awaitDrained(Duration.ofSeconds(60))).isTrue();
+      }
+      assertThat(ReleaseFixture.downloadLiveHashes(origins, 0, 0))
+          .isEqualTo(fixture.readSpooledHashes());
+    }
+  }
+
+  private JsonNode readLater(String name) throws IOException {
+    return Json.MAPPER.readTree(directory.resolve("later/expected/" + name + ".json").toFile());
+  }
+
+  private StoredUpload findUpload(String key) throws IOException {
+    return Files.readAllLines(directory.resolve("later/uploads.csv")).stream()
+        .map(line -> line.split(",", 3))
+        .filter(cells -> cells[0].equals(key))
+        .map(cells -> new StoredUpload(cells[1], cells[2]))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private JsonNode requestUpload(LoopbackOrigins origins, String key) throws Exception {
+    StoredUpload upload = findUpload(key);
+    return origins.requestJson(0, upload.ticket, "GET uploads/" + upload.name, "");
+  }
+
+  private static int getStatusCode(LoopbackOrigins origins, String token) throws Exception {
+    return origins.sendRequest(0, token.strip(), "GET clips").statusCode();
+  }
+}
