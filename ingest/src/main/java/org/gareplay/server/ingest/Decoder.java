@@ -67,8 +67,7 @@ final class Decoder implements AutoCloseable {
   private int partCount;
   private boolean partContinuous;
   private long previousPartEndUs;
-  private @Nullable Duration processingTimeout;
-  private long processingStartNs;
+  private @Nullable ProcessingLimit processingLimit;
   private volatile boolean closed;
 
   /** Applies until the first picture of a part. */
@@ -126,8 +125,7 @@ final class Decoder implements AutoCloseable {
 
   /** Limits the time until the end of the input. */
   synchronized void setTimeout(Duration timeout) {
-    processingTimeout = timeout;
-    processingStartNs = System.nanoTime();
+    processingLimit = new ProcessingLimit(timeout);
     limitProcess();
   }
 
@@ -388,8 +386,8 @@ final class Decoder implements AutoCloseable {
 
   private void limitProcess() {
     DecoderProcess current = process;
-    if (current != null && processingTimeout != null) {
-      current.getProcess().setTimeout(processingTimeout, processingStartNs);
+    if (current != null && processingLimit != null) {
+      current.getProcess().setLimit(processingLimit);
     }
   }
 

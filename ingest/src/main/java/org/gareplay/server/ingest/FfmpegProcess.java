@@ -11,13 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,20 +40,26 @@ final class FfmpegProcess implements AutoCloseable {
   /** A URL may hold a password or a stream key. */
   private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");
 
-  /** Builds from Git have no release number, so the library's version identifies 5.1. */
-  private static final Pattern LIBRARY_VERSION = Pattern.compile("libavformat +(\\d+)\\. *(\\d+)");
+  /** The C library's texts for the resources that the host lacks. */
+  private static final Pattern HOST_ERROR =
+      Pattern.compile(
+          "Cannot allocate memory|Resource temporarily unavailable|Too many open files"
+              + "|No space left on device");
 
-  private static final int MIN_LIBRARY_VERSION = 59_027;
+  /** ffmpeg handles SIGTERM and SIGINT. */
+  private static final String SIGNAL_LINE = "[info] Exiting normally, received signal";
+
+  /** The exit code after a signal is this plus its number, which is below 32. */
+  private static final int SIGNAL_EXIT_CODE = 128;
+
   private static final int MAX_LINE_LENGTH = 1 << 16;
-  private static final Map<String, Integer> SUPPORTED_PROGRAMS = new ConcurrentHashMap<>();
-
-  /** Empty for a program that this system cannot confine. */
-  private static final Map<String, Optional<Executable>> EXECUTABLES = new ConcurrentHashMap<>();
 
   private final Process process;
   private final List<InputUrl> urls;
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
-  private volatile @Nullable Duration expiredTimeout;
+  private final boolean confined;
+  private volatile @Nullable ProcessingLimit limit;
+  private volatile boolean signalLogged;
   private volatile boolean closed;
   private volatile boolean errorLogged;
 
@@ -75,13 +78,15 @@ final class FfmpegProcess implements AutoCloseable {
       Consumer<String> logListener,
       Runnable endListener)
       throws IOException {
+    this.confined = confined;
     checkVersion(program);
-    Executable executable = confined ? findConfinable(program).orElse(null) : null;
+    Executable executable =
+        confined ? InstalledProgram.getProgram(program).findConfinable().orElse(null) : null;
     List<String> command =
         new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
     urls = arguments.stream().map(InputUrl::parseUrl).filter(Objects::nonNull).toList();
-    process = startProcess(command, executable);
+    process = startProcess(command, executable, ProcessPriority::wrapCommand);
     Thread reader = new Thread(() -> readLog(logListener, endListener), program + "-log");
     reader.setDaemon(true);
     reader.start();
@@ -93,23 +98,14 @@ final class FfmpegProcess implements AutoCloseable {
     return List.of(String.format(Locale.ROOT, template, values).split(" "));
   }
 
-  /** Kills the process after {@code timeout}, which makes {@link #checkExit} fail. */
+  /** Kills the process at a {@link ProcessingLimit}, which makes {@link #checkExit} fail. */
   FfmpegProcess setTimeout(Duration timeout) {
-    return setTimeout(timeout, System.nanoTime());
+    return setLimit(new ProcessingLimit(timeout));
   }
 
-  /** Counts {@code timeout} from {@code startNs}. */
-  FfmpegProcess setTimeout(Duration timeout, long startNs) {
-    var unused =
-        process
-            .onExit()
-            .orTimeout(startNs + timeout.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
-            .exceptionally(
-                timedOut -> {
-                  expiredTimeout = timeout;
-                  killProcess();
-                  return process;
-                });
+  FfmpegProcess setLimit(ProcessingLimit newLimit) {
+    limit = newLimit;
+    newLimit.watchProcess(process, /* trusted= */ !confined);
     return this;
   }
 
@@ -144,16 +140,26 @@ final class FfmpegProcess implements AutoCloseable {
     return errorLogged;
   }
 
-  /** Waits for the exit, and blames a failure on {@code input}. */
-  void checkExit(Input input) throws InvalidVideoException {
+  /**
+   * Waits for the exit, and blames a failure on {@code input}.
+   *
+   * @throws ProcessFailedException if a confined process has failed for another reason
+   */
+  void checkExit(Input input) throws IOException {
     String error = awaitFailure();
     if (error == null) {
       return;
     }
-    Duration timeout = expiredTimeout;
-    if (timeout != null) {
-      throw new InvalidVideoException(
-          "processing " + input.name() + " exceeded the timeout of " + timeout.toSeconds() + " s");
+    ProcessingLimit currentLimit = limit;
+    if (currentLimit != null) {
+      currentLimit.checkLimit(input.name());
+    }
+    int exitCode = process.exitValue();
+    boolean signalled =
+        signalLogged || (exitCode > SIGNAL_EXIT_CODE && exitCode < SIGNAL_EXIT_CODE + 32);
+    // Without a logged error, the sandbox's JVM or the dynamic linker has failed.
+    if (confined && (signalled || !errorLogged || HOST_ERROR.matcher(error).find())) {
+      throw new ProcessFailedException(input.name(), "exit code " + exitCode);
     }
     throw new InvalidVideoException(
         "cannot read " + input.name() + " as a video" + (input.trusted() ? ": " + error : ""));
@@ -168,59 +174,12 @@ final class FfmpegProcess implements AutoCloseable {
 
   /** Returns 1000 times the major version of libavformat plus its minor version. */
   static int checkVersion(String program) throws IOException {
-    Integer known = SUPPORTED_PROGRAMS.get(program);
-    if (known != null) {
-      return known;
-    }
-    String output;
-    try (InputStream stream = startProcess(List.of(program, "-version"), null).getInputStream()) {
-      output = new String(stream.readAllBytes(), StandardCharsets.UTF_8);
-    }
-    Matcher version = LIBRARY_VERSION.matcher(output);
-    if (!version.find()) {
-      throw new FfmpegMissingException(program + " -version reports no version");
-    }
-    int number = Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2));
-    if (number < MIN_LIBRARY_VERSION) {
-      throw new FfmpegMissingException(output.split(" Copyright|\\R", 2)[0] + " is too old");
-    }
-    SUPPORTED_PROGRAMS.put(program, number);
-    return number;
-  }
-
-  /** A trial run keeps a failure of the sandbox from being blamed on a fan's video. */
-  static Optional<Executable> findConfinable(String program) throws IOException {
-    if (!Platform.isLinux()) {
-      return Optional.empty();
-    }
-    Optional<Executable> known = EXECUTABLES.get(program);
-    if (known != null && known.stream().allMatch(Executable::isInstalled)) {
-      return known;
-    }
-    checkVersion(program);
-    String error;
-    try {
-      Executable executable = Executable.resolveProgram(program);
-      Process trial = startProcess(List.of(program, "-version"), executable);
-      error = new String(trial.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-      if (trial.onExit().join().exitValue() == 0) {
-        Optional<Executable> result =
-            error.contains(Sandbox.UNAVAILABLE) ? Optional.empty() : Optional.of(executable);
-        EXECUTABLES.put(program, result);
-        return result;
-      }
-    } catch (IOException e) {
-      error = e.toString();
-    }
-    LOGGER.atWarn().addKeyValue("reason", error).log("cannot run {} in its sandbox", program);
-    throw new FfmpegMissingException(
-        "cannot run "
-            + program
-            + " in its sandbox, which admits no container and needs a cache directory without noexec");
+    return InstalledProgram.getProgram(program).checkVersion();
   }
 
   /** Runs {@code confined} in the {@link Sandbox} instead of the command's first element. */
-  private static Process startProcess(List<String> command, @Nullable Executable confined)
+  static Process startProcess(
+      List<String> command, @Nullable Executable confined, UnaryOperator<List<String>> wrapper)
       throws FfmpegMissingException {
     try {
       ProcessBuilder builder =
@@ -228,7 +187,7 @@ final class FfmpegProcess implements AutoCloseable {
               ? new ProcessBuilder(command)
               : Sandbox.confineCommand(confined, command.subList(1, command.size()));
       builder.environment().put(NO_COLOUR_VARIABLE, "1");
-      builder.command(ProcessPriority.wrapCommand(builder.command()));
+      builder.command(wrapper.apply(builder.command()));
       return builder.start();
     } catch (IOException e) {
       FfmpegMissingException missing = new FfmpegMissingException("cannot run " + command.get(0));
@@ -238,7 +197,7 @@ final class FfmpegProcess implements AutoCloseable {
   }
 
   /** Unlike {@link Process#destroyForcibly}, this lets a reader reach the end of the output. */
-  private void killProcess() {
+  void killProcess() {
     process.toHandle().destroyForcibly();
   }
 
@@ -274,6 +233,9 @@ final class FfmpegProcess implements AutoCloseable {
           fatal = errorLine.group(1).equals("fatal");
           error = removeSecrets(errorLine.group(2));
           LOGGER.debug("ffmpeg: {}", error);
+        }
+        if (line.startsWith(SIGNAL_LINE)) {
+          signalLogged = true;
         }
         logListener.accept(line);
       }

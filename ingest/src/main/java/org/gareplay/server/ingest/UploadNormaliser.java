@@ -30,9 +30,9 @@ public final class UploadNormaliser {
   }
 
   /**
-   * Adds the clip's segments, within the size of {@code limits}, to {@code output}. Blocks for at
-   * most 5 minutes.
+   * Adds the clip's segments, within the size of {@code limits}, to {@code output}.
    *
+   * @throws ProcessFailedException if ffmpeg was killed, or the host has failed it
    * @throws InvalidVideoException if the file is not a supported video or exceeds a limit
    */
   public static void normaliseUpload(Path file, VideoFormat limits, List<CaptureChunk> output)

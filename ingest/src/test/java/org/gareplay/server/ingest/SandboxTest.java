@@ -8,7 +8,12 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +29,7 @@ class SandboxTest {
 
   @BeforeEach
   void assumeLandlock() throws IOException {
-    assumeThat(FfmpegProcess.findConfinable("ffmpeg")).isPresent();
+    assumeThat(InstalledProgram.getProgram("ffmpeg").findConfinable()).isPresent();
   }
 
   @Test
@@ -83,6 +88,68 @@ class SandboxTest {
     Files.writeString(
         wrapper, Files.readString(wrapper).replace("real ffprobe", "upgraded ffprobe"));
     assertThat(runConfinedProbe(wrapper, "file:" + video)).isNull();
+  }
+
+  @Test
+  void runsOneTrialForConcurrentCallers() throws Exception {
+    Path wrapper = createCountingWrapper("single");
+    InstalledProgram.getProgram(wrapper.toString()).findConfinable();
+    Path sharedWrapper = createCountingWrapper("shared");
+    Callable<Object> call = InstalledProgram.getProgram(sharedWrapper.toString())::findConfinable;
+    ExecutorService threads = Executors.newCachedThreadPool();
+
+    threads.invokeAll(Collections.nCopies(8, call));
+    threads.shutdown();
+
+    assertThat(directory.resolve("shared.log"))
+        .hasSameTextualContentAs(directory.resolve("single.log"));
+  }
+
+  private Path createCountingWrapper(String name) throws IOException {
+    Path wrapper =
+        Files.writeString(
+            directory.resolve(name), "#!/bin/sh\necho run >> \"$0.log\"\nexec ffprobe \"$@\"\n");
+    assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+    return wrapper;
+  }
+
+  /** The probe waits for its standard input, like a process that gets no CPU. */
+  @Test
+  void doesNotBlameTheInputForAProcessThatDoesNotRun() throws IOException {
+    try (FfmpegProcess process = startIdleProbe().setTimeout(Duration.ofSeconds(1))) {
+      assertThatThrownBy(() -> process.checkExit(createUntrustedInput()))
+          .isInstanceOf(ProcessFailedException.class);
+    }
+  }
+
+  @Test
+  void doesNotBlameTheInputForASignal() throws IOException {
+    try (FfmpegProcess process = startIdleProbe()) {
+      process.killProcess();
+
+      assertThatThrownBy(() -> process.checkExit(createUntrustedInput()))
+          .isInstanceOf(ProcessFailedException.class);
+    }
+  }
+
+  @Test
+  void blamesTheInputForItsCpuTime() throws IOException {
+    List<String> endless = FfmpegProcess.formatArguments("-f lavfi -i testsrc2 -f null -");
+    try (FfmpegProcess process = new FfmpegProcess("ffmpeg", endless, true, line -> {}, () -> {})) {
+      process.setTimeout(Duration.ofMillis(500));
+
+      assertThatThrownBy(() -> process.checkExit(createUntrustedInput()))
+          .isInstanceOf(InvalidVideoException.class)
+          .hasMessageContaining("CPU time");
+    }
+  }
+
+  private FfmpegProcess startIdleProbe() throws IOException {
+    return new FfmpegProcess("ffprobe", List.of("pipe:0"), true, line -> {}, () -> {});
+  }
+
+  private Input createUntrustedInput() {
+    return Input.ofFile("input", false, List.of(), directory.resolve("input"));
   }
 
   private static String runConfinedProbe(Path program, String url) throws IOException {

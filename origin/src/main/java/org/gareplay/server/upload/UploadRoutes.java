@@ -25,6 +25,7 @@ import org.gareplay.server.api.Requests;
 import org.gareplay.server.api.SegmentFiles;
 import org.gareplay.server.ingest.EncoderFailedException;
 import org.gareplay.server.ingest.InvalidVideoException;
+import org.gareplay.server.ingest.ProcessFailedException;
 import org.gareplay.server.ingest.ProcessPriority;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.ingest.VideoFormat;
@@ -187,8 +188,8 @@ public final class UploadRoutes implements AutoCloseable {
         ApiRouter.recheckCaller(context);
         replica.executeCommand(commands.next());
       }
-    } catch (EncoderFailedException e) {
-      throw new ServiceUnavailableResponse("the encoder failed; repeat the upload");
+    } catch (EncoderFailedException | ProcessFailedException e) {
+      throw new ServiceUnavailableResponse("the transcoder failed; repeat the upload");
     } finally {
       ProcessPriority.NORMAL.applyToCurrentThread();
       operatorTranscoder.release();
