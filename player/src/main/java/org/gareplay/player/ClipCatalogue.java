@@ -100,12 +100,20 @@ final class ClipCatalogue {
     }
   }
 
-  synchronized void awaitEntry(String name, long timeoutMs) throws InterruptedException {
+  /** Waits until the clip has a confirmed entry of at least {@code minSequence}. */
+  synchronized void awaitEntry(String name, int minSequence, long timeoutMs)
+      throws InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    while (getClipAvailability(name) == Availability.UNKNOWN
-        && deadlineNs - System.nanoTime() > 0) {
+    while (!hasEntry(name, minSequence) && deadlineNs - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
     }
+  }
+
+  private boolean hasEntry(String name, int minSequence) {
+    ClipEntry entry = findEntry(name);
+    return entry != null
+        && entry.sequence() >= minSequence
+        && getClipAvailability(name) != Availability.UNKNOWN;
   }
 
   /** Keeps the key frame of a live segment, which a later clip may start with. */

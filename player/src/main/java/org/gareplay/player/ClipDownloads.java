@@ -11,6 +11,7 @@ import org.gareplay.media.Segment;
 import org.gareplay.player.http.HttpError;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.tower.CutResult;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ final class ClipDownloads {
     int deliveredMs;
     long requestedAtNs;
 
-    /** Whether its players had gone when the clip had another range. */
+    /** Whether the clip had another range when its players had gone, or at this fan's cut. */
     boolean outdated;
 
     @Nullable Segment previous;
@@ -86,12 +87,27 @@ final class ClipDownloads {
     if (catalogue.getClipAvailability(name) == ClipCatalogue.Availability.UNKNOWN) {
       startLookup(name);
       try {
-        catalogue.awaitEntry(name, Playlist.BLOCKING_TIMEOUT_MS);
+        catalogue.awaitEntry(name, 0, Playlist.BLOCKING_TIMEOUT_MS);
       } finally {
         finishLookup(name);
       }
     }
     return HttpError.requireFound(catalogue.findClip(name), "clip");
+  }
+
+  /** Makes the next player of a saved cut's clip get a range that includes the cut. */
+  void awaitSavedCut(CutResult cut) throws InterruptedException {
+    // The listeners receive the entry on another thread than the result.
+    catalogue.awaitEntry(cut.text(), cut.sequence(), Playlist.BLOCKING_TIMEOUT_MS);
+    markOutdatedRange(cut.text());
+  }
+
+  private synchronized void markOutdatedRange(String name) {
+    Download download = downloads.get(name);
+    ClipEntry current = catalogue.findClip(name);
+    if (download != null && current != null && !download.hasRangeOf(current)) {
+      download.outdated = true;
+    }
   }
 
   private synchronized void startLookup(String name) {
@@ -161,8 +177,8 @@ final class ClipDownloads {
       ClipEntry current = catalogue.findClip(download.clip.name());
       if (current == null || (idle && !download.isComplete())) {
         closeDownload(download);
-      } else if (idle && !download.hasRangeOf(current)) {
-        download.outdated = true;
+      } else if (idle) {
+        markOutdatedRange(current.name());
       }
     }
   }

@@ -70,7 +70,7 @@ final class FanApi {
           HttpError.requireFound(session.getLeaveListener(), "leave action").run();
           exchange.setStatus(HttpStatus.SC_NO_CONTENT);
         });
-    router.addRoute("POST /api/cuts", exchange -> saveCut(exchange, client));
+    router.addRoute("POST /api/cuts", exchange -> saveCut(exchange, client, downloads));
     router.addRoute("GET /api/clips", exchange -> listClips(exchange, catalogue));
     router.addRoute(
         "GET /api/clips/*",
@@ -79,7 +79,7 @@ final class FanApi {
                 describeClip(downloads.lookUpClip(exchange.getPathText()), catalogue)));
   }
 
-  private static void saveCut(Exchange exchange, GaReplayClient client)
+  private static void saveCut(Exchange exchange, GaReplayClient client, ClipDownloads downloads)
       throws IOException, InterruptedException {
     JsonNode request = exchange.readJson();
     JsonNode last = request.path("last");
@@ -98,6 +98,7 @@ final class FanApi {
     if (result.status() != CutResult.Status.SAVED) {
       throw new HttpError(result.status().getHttpStatus(), result.text());
     }
+    downloads.awaitSavedCut(result);
     exchange.sendJson(Exchange.createObject().put("name", result.text()));
   }
 

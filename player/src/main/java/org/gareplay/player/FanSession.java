@@ -83,6 +83,7 @@ final class FanSession implements PhoneListener {
             .put("outcome", onScreen == null ? null : onScreen.delivery().formatOutcome())
             .put("playout_delay_ms", directory.playoutDelayMs())
             .put("catalogue_version", catalogue.getVersion())
+            .put("video_epoch", catalogue.getVideoEpoch())
             .put("head", status.head())
             .put("sharing_available", sharingAvailable)
             .put("leave_available", leaveListener != null)

@@ -33,6 +33,7 @@ import org.gareplay.media.Layers;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.tower.CutResult;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -553,6 +554,32 @@ class FanServerTest {
     assertThatThrownBy(() -> client.startServer(server.getPort()))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + server.getPort());
+  }
+
+  @Test
+  void servesTheExtendedRangeOfAnOpenClipAfterACutIsSaved() throws Exception {
+    int streamId = ScriptedClient.MAIN_STREAM_ID;
+    var clip =
+        client.publishClip(1, "cut", ClipEntry.Rank.FAN, streamId, new ClipEntry.Run(0, 1), 0);
+    var playlist =
+        HTTP.sendAsync(createRequest("/clips/cut/index.m3u8").build(), BodyHandlers.ofString());
+    client.firstClipRequest.get();
+    client.deliverClipSegment(clip, 0, segments.get(0));
+    assertThat(playlist.get().body()).containsOnlyOnce("#EXTINF");
+    client.publishClip(2, "cut", ClipEntry.Rank.FAN, streamId, new ClipEntry.Run(0, 2), 0);
+    client.cutResult = new CutResult(CutResult.Status.SAVED, "cut", 2);
+    client.clipRequestListener =
+        name ->
+            CompletableFuture.runAsync(() -> client.deliverClipSegment(clip, 0, segments.get(0)));
+
+    HTTP.send(
+        createRequest("/api/cuts")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"stream\":\"main\"}"))
+            .build(),
+        BodyHandlers.ofString());
+
+    assertThat(fetchText("/clips/cut/index.m3u8").body()).doesNotContain("#EXT-X-ENDLIST");
+    assertThat(client.requestedClips).containsExactly("cut", "cut");
   }
 
   /** Returns once the request has ended, or has made the server ask the client for a clip. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.ClipEntry.Rank;
 import org.gareplay.protocol.record.ClipEntry.Run;
@@ -201,12 +202,13 @@ class ReplayPageTest extends PageFixture {
     assertThat(page.locator("#last-ten")).isDisabled();
     client.playSegment(7, FULL, smallSegments.get(0));
     page.click("#last-ten");
-    assertThat(page.locator("#toast")).hasText("Saved to Replays");
+    page.waitForCondition(() -> !client.cuts.isEmpty());
     assertThatList(client.cuts).containsExactly(ScriptedClient.GOAL_STREAM + " 7");
 
     // Another fan's cut has made the clip begin 6 s earlier.
     var cut =
         client.publishClip(1, "cut", Rank.FAN, ScriptedClient.GOAL_STREAM_ID, new Run(0, 8), 0);
+    assertThat(page.locator("#toast")).hasText("Saved to Replays");
     deliverClip(cut, segments);
     waitForVideo("video.played.length > 0");
     assertEquals(
@@ -249,10 +251,11 @@ class ReplayPageTest extends PageFixture {
     waitForVideo("video.videoWidth === 320");
     client.playSegments(segments, 1, 7);
     waitForVideo("video.currentTime > 12");
+    client.publishClip(1, "cut", "Cut", false);
     assertEquals(List.of(320, 10), replayLastSeconds(""));
     assertThat(page.locator("#toast")).hasText("Saved to Replays");
     client.publishDirectory(2000, stopped);
-    client.publishClip(1, "cut", "Cut", !stopped);
+    client.publishClip(2, "cut", "Cut", !stopped);
     assertThat(page.locator("#toast")).hasText(expectedToast);
     assertThat(page.locator("#replay-bar")).isHidden();
     assertThat(page.locator("#video")).hasJSProperty("controls", false);
@@ -265,6 +268,7 @@ class ReplayPageTest extends PageFixture {
     waitForVideo("video.videoWidth === 320");
     client.playSegments(segments, 1, 10);
     waitForVideo("video.buffered.end(0) > 19.9");
+    client.publishClip(1, "cut", "Cut", false);
     // The fan sees second 15 of 20, so the replay has the groups of pictures from 6 s to 16 s.
     assertEquals(List.of(320, 10), replayLastSeconds("video.currentTime = 15;"));
     assertThat(page.locator("#toast")).hasText("Saved to Replays");
@@ -400,6 +404,27 @@ class ReplayPageTest extends PageFixture {
     assertEquals(width, page.evaluate("document.documentElement.scrollWidth"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "revocation, The venue has revoked your ticket. Please contact the ticket office.",
+    "key expiry, This replay is not available right now.",
+    "catalogue gap, This replay is not available right now."
+  })
+  void discardsADownloadedReplayThatThePhoneMayNoLongerPlay(String cause, String expectedToast) {
+    playClip(client.publishClip(1, "goal", "Goal", false), segments);
+    waitForVideo("video.buffered.length === 1 && video.buffered.end(0) > 3.9");
+
+    switch (cause) {
+      case "revocation" -> client.reportFailure(PhoneListener.Failure.TICKET_REVOKED);
+      case "key expiry" -> client.reportKeyExpiry();
+      default -> client.reportConfirmation("goal", false);
+    }
+
+    assertThat(page.locator("#toast")).hasText(expectedToast);
+    assertThat(page.locator("#replay-bar")).isHidden();
+    waitForVideo("video.buffered.length === 0");
+  }
+
   private void assertWhollyInViewport(String... selectors) {
     for (String selector : selectors) {
       assertThat(page.locator(selector))
@@ -408,7 +433,7 @@ class ReplayPageTest extends PageFixture {
   }
 
   private void acceptCuts() {
-    client.cutResult = new CutResult(CutResult.Status.SAVED, "cut");
+    client.cutResult = new CutResult(CutResult.Status.SAVED, "cut", 1);
   }
 
   private void playClip(ClipEntry clip, List<LayerChunk> source) {

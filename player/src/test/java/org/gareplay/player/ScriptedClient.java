@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.TowerNetwork;
 import org.gareplay.media.LayerChunk;
@@ -50,6 +51,7 @@ final class ScriptedClient implements GaReplayClient {
 
   volatile CutResult cutResult = CutResult.UNCONFIRMED;
 
+  volatile Consumer<String> clipRequestListener = name -> {};
   private volatile PhoneListener listener;
 
   FanServer startServer(int port, URI... originApis) throws IOException {
@@ -241,6 +243,7 @@ final class ScriptedClient implements GaReplayClient {
   public void requestClip(String clip) {
     requestedClips.add(clip);
     firstClipRequest.complete(clip);
+    clipRequestListener.accept(clip);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.gareplay.client.runtime;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -29,8 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Decouples the application's listeners from the protocol thread, in bounded memory. While they are
  * behind, the oldest live segments become {@link Outcome#SKIPPED} and are stored as ranges, and a
- * directory or clip entry replaces its undelivered predecessor. Requested segments are never
- * dropped; the phone withholds further ones, and the client refuses new requests.
+ * directory or clip entry replaces its undelivered predecessor. Requested segments are dropped only
+ * when the phone loses access; otherwise it withholds further ones, and the client refuses new
+ * requests.
  */
 public final class ListenerQueue implements RenditionListener {
   /** 8 MB of a 4 Mbit/s stream, and longer than any pause of a working application. */
@@ -44,7 +46,15 @@ public final class ListenerQueue implements RenditionListener {
 
   private record SkippedRange(String stream, int first, int last) {}
 
-  private record RequestedSegment(@Nullable String clip, int sizeBytes, Event event) {}
+  /**
+   * @param lossEvent for a segment that is no clip's, what replaces it if the phone loses access
+   */
+  private record RequestedSegment(
+      @Nullable String clip, int sizeBytes, Event event, @Nullable Event lossEvent) {
+    RequestedSegment(@Nullable String clip, int sizeBytes, Event event) {
+      this(clip, sizeBytes, event, null);
+    }
+  }
 
   private final Executor executor;
   private final List<PhoneListener> listeners = new CopyOnWriteArrayList<>();
@@ -204,7 +214,11 @@ public final class ListenerQueue implements RenditionListener {
   @Override
   public void onSegmentFetched(String stream, int segment, byte[] bytes) {
     addRequestedSegment(
-        null, bytes.length, listener -> listener.onSegmentFetched(stream, segment, bytes));
+        new RequestedSegment(
+            null,
+            bytes.length,
+            listener -> listener.onSegmentFetched(stream, segment, bytes),
+            listener -> listener.onSegmentFailed(stream, segment, RequestFailure.ACCESS_LOST)));
   }
 
   @Override
@@ -213,7 +227,11 @@ public final class ListenerQueue implements RenditionListener {
   }
 
   @Override
-  public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
+  public synchronized void onClipSegmentFetched(
+      ClipEntry clip, int index, int rendition, byte[] bytes) {
+    if (failedClips.contains(clip.name())) {
+      return;
+    }
     if (index + 1 == clip.getSegmentCount()) {
       pendingClips.remove(clip.name());
     }
@@ -250,8 +268,7 @@ public final class ListenerQueue implements RenditionListener {
             liveSegments.stream().map(PlayedSegment::stream),
             skippedRanges.stream().map(SkippedRange::stream))
         .anyMatch(stream -> findChange(previous, stream) != null)) {
-      liveSegments.forEach(this::skipSegment);
-      liveSegments.clear();
+      skipLiveSegments();
       outdatedRangeCount = skippedRanges.size();
     }
     if (isOtherMatch(previous)
@@ -291,6 +308,7 @@ public final class ListenerQueue implements RenditionListener {
 
   @Override
   public synchronized void onFailure(Failure failure) {
+    discardVideo();
     stateChanges.remove(Failure.class);
     updateState(failure, listener -> listener.onFailure(failure));
   }
@@ -306,8 +324,33 @@ public final class ListenerQueue implements RenditionListener {
 
   @Override
   public synchronized void onKeyExpired() {
+    discardVideo();
     stateChanges.put(ContentKey.class, PhoneListener::onKeyExpired);
     scheduleDispatch();
+  }
+
+  /** Listeners discard their video when the phone loses access, so none may follow that event. */
+  private void discardVideo() {
+    skipLiveSegments();
+    Set<String> clips = new LinkedHashSet<>();
+    for (Deque<RequestedSegment> queue : Arrays.asList(outdatedSegments, requestedSegments)) {
+      for (int count = queue.size(); count > 0; count--) {
+        RequestedSegment requested = queue.remove();
+        if (requested.lossEvent != null) {
+          requestedBytes -= requested.sizeBytes;
+          requested = new RequestedSegment(null, 0, requested.lossEvent);
+        } else if (requested.clip != null && requested.sizeBytes > 0) {
+          clips.add(requested.clip);
+        }
+        queue.add(requested);
+      }
+    }
+    clips.forEach(clip -> onClipFailed(clip, RequestFailure.ACCESS_LOST));
+  }
+
+  private void skipLiveSegments() {
+    liveSegments.forEach(this::skipSegment);
+    liveSegments.clear();
   }
 
   private void skipSegment(PlayedSegment live) {
@@ -321,12 +364,16 @@ public final class ListenerQueue implements RenditionListener {
     skippedRanges.add(new SkippedRange(live.stream(), first, live.number()));
   }
 
-  private synchronized void addRequestedSegment(@Nullable String clip, int sizeBytes, Event event) {
-    if (cancellationIds.containsKey(clip)) {
+  private void addRequestedSegment(@Nullable String clip, int sizeBytes, Event event) {
+    addRequestedSegment(new RequestedSegment(clip, sizeBytes, event));
+  }
+
+  private synchronized void addRequestedSegment(RequestedSegment requested) {
+    if (cancellationIds.containsKey(requested.clip)) {
       return;
     }
-    requestedBytes += sizeBytes;
-    requestedSegments.add(new RequestedSegment(clip, sizeBytes, event));
+    requestedBytes += requested.sizeBytes;
+    requestedSegments.add(requested);
     scheduleDispatch();
   }
 

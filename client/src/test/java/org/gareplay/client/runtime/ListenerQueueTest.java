@@ -15,6 +15,8 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListenerQueueTest {
   private final ManualExecutor executor = new ManualExecutor();
@@ -36,6 +38,16 @@ class ListenerQueueTest {
         @Override
         public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
           events.add("clip " + clip.name() + " " + index);
+        }
+
+        @Override
+        public void onSegmentFailed(String stream, int segment, RequestFailure failure) {
+          events.add(segment + " " + failure);
+        }
+
+        @Override
+        public void onClipFailed(String clip, RequestFailure failure) {
+          events.add(clip + " " + failure);
         }
 
         @Override
@@ -184,5 +196,26 @@ class ListenerQueueTest {
     executor.runTasks();
 
     assertThat(events).containsExactly("directory 1", "fetched 10", "directory 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queuedVideoDoesNotFollowTheLossOfAccess(boolean revoked) {
+    ClipEntry clip = new ClipEntry(1, 1, "goal", "", false, 4000, new SegmentId(1, 0), 2);
+    queue.addListener(recorder);
+    queue.onSegmentPlayed("live", 7, Outcome.FULL, new byte[3], 0);
+    queue.onSegmentFetched("live", 2, new byte[ListenerQueue.MAX_REQUESTED_BYTES]);
+    queue.onClipSegmentFetched(clip, 0, 0, new byte[3]);
+
+    if (revoked) {
+      queue.onFailure(PhoneListener.Failure.TICKET_REVOKED);
+    } else {
+      queue.onKeyExpired();
+    }
+    queue.onClipSegmentFetched(clip, 1, 0, new byte[3]); // After the key's return.
+
+    queue.checkRequestCapacity();
+    executor.runTasks();
+    assertThat(events).containsExactly("7 SKIPPED 0", "2 ACCESS_LOST", "goal ACCESS_LOST");
   }
 }

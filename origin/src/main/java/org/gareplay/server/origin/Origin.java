@@ -122,7 +122,7 @@ public final class Origin {
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, time, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
-    fanCuts = new FanCutService(commands, clients);
+    fanCuts = new FanCutService(commands, replica.state(), clients);
     carriedAccess = new CarriedAccessService(replica, commands);
     ingest =
         new IngestService(

@@ -24,6 +24,7 @@ class EdgeCutTest extends ThreeReplicaFixture {
         .extracting(CutResult::status)
         .containsExactly(Status.INVALID, Status.NOT_FOUND, Status.SAVED);
     assertThat(cluster.edge.findClip(cluster.edge.cutResults.get(2).text()).withdrawn()).isFalse();
+    assertThat(cluster.edge.cutResults).extracting(CutResult::sequence).containsExactly(0, 0, 1);
   }
 
   @Test

@@ -3,7 +3,7 @@ import { initialiseCaptions } from './captions.js';
 import { callApi, getElement, setText, showToast } from './common.js';
 import { MomentOffer, convertPositionMs, renderAngles, selectFirstVideo } from './moments.js';
 import { Player } from './player.js';
-import { ReplaySource } from './replay-source.js';
+import { ReplaySource, UNAVAILABLE_REASON } from './replay-source.js';
 import { ReplayList } from './replays.js';
 import { initialiseSettings, restoreLimits } from './settings.js';
 import { initialiseSharing, renderFeedState } from './share.js';
@@ -29,7 +29,7 @@ const FAILURE_NOTICES = {
 };
 
 const video = getElement('video');
-const player = new Player(video, getElement('held-picture'), () => playOwnCopy() || checkReplay(translate('This replay is not available right now.')));
+const player = new Player(video, getElement('held-picture'), () => playOwnCopy() || checkReplay(UNAVAILABLE_REASON));
 const showClip = (clip) => showReplay(ReplaySource.fromClip(clip, selectFirstVideo(clip)));
 const replayList = new ReplayList(showClip);
 const momentOffer = new MomentOffer(showClip);
@@ -150,7 +150,10 @@ async function refreshState() {
   connected = true;
   const restarted = state.started_at_ms !== previous?.started_at_ms;
   const switched = getPlayableStream(state) !== getPlayableStream(previous);
-  if (restarted || (player.live && switched)) showLive();
+  // After a revocation, a missed key or the end of a match, the player must not keep its buffer.
+  const videoDiscarded = !restarted && state.video_epoch !== previous.video_epoch;
+  if (videoDiscarded && !player.live) showToast(FAILURE_NOTICES[state.failure] ?? UNAVAILABLE_REASON);
+  if (restarted || videoDiscarded || (player.live && switched)) showLive();
   const watched = findSubscribed(previous);
   if (switched && player.live && watched?.name === chosenStream && state.stream !== chosenStream) {
     const stopped = state.streams.some((camera) => camera.name === chosenStream && camera.stopped);

@@ -1,14 +1,14 @@
 import { callApi, enqueueCut, showToast, waitMs } from './common.js';
 import { translate } from './translate.js';
 
-/** The origin's entry for a cut reaches the phone by radio, normally within a second. */
-const ENTRY_TIMEOUT_MS = 5000;
 /** After this long without the origin's answer, the phone's own copy plays. */
 const SAVE_TIMEOUT_MS = 3000;
-const ENTRY_POLL_MS = 100;
+export const UNAVAILABLE_REASON = translate('This replay is not available right now.');
 const END_REASONS = {
   withdrawn: translate('The venue withdrew this replay.'),
   camera_stopped: translate('The venue has stopped this replay’s camera.'),
+  // The phone may have missed the withdrawal.
+  unknown: UNAVAILABLE_REASON,
 };
 
 const getClipPath = (name) => `/clips/${encodeURIComponent(name)}`;
@@ -82,7 +82,7 @@ export class ReplaySource {
     const copy = await callApi('POST', `recent?${new URLSearchParams({ stream, behind_ms: behindMs })}`);
     this.#paths.push(copy.path);
     const saving = canSave ? this.#saveCut(stream, copy.last_segment) : null;
-    const cut = copy.complete ? null : await this.#awaitEntry(await Promise.race([saving, waitMs(SAVE_TIMEOUT_MS)]), copy.last_segment);
+    const cut = copy.complete ? null : await this.#describeCut(await Promise.race([saving, waitMs(SAVE_TIMEOUT_MS)]), copy.last_segment);
     if (!cut) return this.#describeCopy(copy);
     this.#downloadPath = cut.path;
     this.#ownCopy = copy;
@@ -103,13 +103,9 @@ export class ReplaySource {
     }
   }
 
-  /** Returns the description of the clip under path, once its entry includes segment last. */
-  async #awaitEntry(path, last) {
-    for (const deadlineMs = performance.now() + ENTRY_TIMEOUT_MS; path && performance.now() < deadlineMs; ) {
-      const status = await fetchStatus(path, { last });
-      if (status.last_segment >= last) return { ...status, path };
-      await waitMs(ENTRY_POLL_MS);
-    }
-    return null;
+  /** Returns the description of the seconds that end with segment last, in the saved clip under path. */
+  async #describeCut(path, last) {
+    const status = path && (await fetchStatus(path, { last }));
+    return status?.availability === 'playable' ? { ...status, path } : null;
   }
 }

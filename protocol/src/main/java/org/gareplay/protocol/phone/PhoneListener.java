@@ -23,13 +23,18 @@ public interface PhoneListener {
     }
   }
 
-  /** Why a request for saved video can never be served. */
+  /** Why a request for saved video has ended unserved. */
   enum RequestFailure {
     /** Another match has started, or a backup was restored; names and numbers start again. */
     MATCH_CHANGED,
     /** The stream has left the directory. A later one of that name has other video. */
     STREAM_REMOVED,
-    CLIP_WITHDRAWN
+    CLIP_WITHDRAWN,
+    /**
+     * The video was still queued for the listeners at a failure or a key's expiry. It can be
+     * requested again.
+     */
+    ACCESS_LOST
   }
 
   /**
@@ -87,9 +92,9 @@ public interface PhoneListener {
   default void onCatalogueChanged(ClipEntry clip) {}
 
   /**
-   * Reports that a missed entry may have withdrawn {@code clip} or a leaked key forged it, so that
-   * the app must not play its own copy, or that an edge has confirmed it. The clip's next entry
-   * confirms it too, and holds whatever its sequence.
+   * Reports that a missed entry may have withdrawn {@code clip}, a leaked key forged it, or the
+   * phone no longer tracks it, so that the app must not play its own copy, or that an edge has
+   * confirmed it. The clip's next entry confirms it too, and holds whatever its sequence.
    */
   default void onClipConfirmationChanged(String clip, boolean confirmed) {}
 

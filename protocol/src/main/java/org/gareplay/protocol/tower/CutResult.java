@@ -9,8 +9,10 @@ import org.gareplay.protocol.wire.WireWriter;
  * The outcome of a {@link FanCut}.
  *
  * @param text the clip's name if it is saved, and otherwise the reason; at most 255 bytes
+ * @param sequence 0 unless the cut is saved. From the origin, its newest clip sequence; from an
+ *     edge, the sequence of the clip's entry that includes the cut.
  */
-public record CutResult(Status status, String text) {
+public record CutResult(Status status, String text, int sequence) {
   public static final CutResult UNCONFIRMED =
       new CutResult(Status.UNCONFIRMED, "the venue's server did not answer");
 
@@ -40,12 +42,16 @@ public record CutResult(Status status, String text) {
     }
   }
 
+  public CutResult(Status status, String text) {
+    this(status, text, 0);
+  }
+
   public static CutResult readFrom(WireReader reader) {
     int code = WireReader.checkRange("cut status", reader.readUint8(), 0, Status.ALL.size() - 1);
-    return new CutResult(Status.ALL.get(code), reader.readString());
+    return new CutResult(Status.ALL.get(code), reader.readString(), reader.readInt32());
   }
 
   public WireWriter writeTo(WireWriter writer) {
-    return writer.writeInt8(Status.ALL.indexOf(status)).writeString(text);
+    return writer.writeInt8(Status.ALL.indexOf(status)).writeString(text).writeInt32(sequence);
   }
 }

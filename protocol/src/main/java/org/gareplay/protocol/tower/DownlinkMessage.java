@@ -46,6 +46,7 @@ public sealed interface DownlinkMessage {
           new Checksums(reader.readInt64(), reader.readInt64(), reader.readBlob());
       case TimeProofDelivery.TYPE_CODE ->
           new TimeProofDelivery(FrameBody.TimeProof.readFrom(reader));
+      case LookupResult.TYPE_CODE -> new LookupResult(reader.readInt32(), reader.readInt32());
       case CutReply.TYPE_CODE -> new CutReply(reader.readInt64(), CutResult.readFrom(reader));
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
@@ -420,6 +421,23 @@ public sealed interface DownlinkMessage {
     @Override
     public byte[] toBytes() {
       return new byte[] {TYPE_CODE, (byte) choice};
+    }
+  }
+
+  /**
+   * Precedes the record that answers a lookup by name: entry {@code entrySequence} is its clip's
+   * newest among the entries up to {@code catalogueSequence}.
+   */
+  record LookupResult(int entrySequence, int catalogueSequence) implements DownlinkMessage {
+    static final int TYPE_CODE = 71;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt32(entrySequence)
+          .writeInt32(catalogueSequence)
+          .toByteArray();
     }
   }
 

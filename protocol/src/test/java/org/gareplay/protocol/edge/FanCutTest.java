@@ -9,6 +9,7 @@ import java.util.List;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.CutResult.Status;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -16,6 +17,8 @@ import org.gareplay.protocol.tower.FanCut;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FanCutTest {
   private static final FanCut CUT = new FanCut("live", 3);
@@ -127,6 +130,40 @@ class FanCutTest {
     network.runFor(SECOND_US / 10);
 
     assertThat(network.edges.get(1).cutBatches.values()).containsExactly(List.of(CUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldNotReportARefusalAsFinalWhileAnEarlierCopyIsUnanswered(boolean changesEdge) {
+    requestCut(member, CUT);
+    network.runFor(SECOND_US / 10);
+    edge.cutBatches.clear();
+    TestEdge receiver = network.edges.get(changesEdge ? 1 : 0);
+    edge.running = !changesEdge;
+    network.runUntil(() -> !receiver.cutBatches.isEmpty(), 3 * SECOND_US);
+
+    answerCuts(receiver, new CutResult(Status.STREAM_STOPPED, "stopped"));
+
+    assertThat(results).containsExactly(new CutResult(Status.UNCONFIRMED, "stopped"));
+  }
+
+  @Test
+  void shouldPlayTheExtendedRangeAsSoonAsTheCutIsSaved() {
+    List<TestSegment> segments = network.streamSegments(2);
+    network.origin.publishClip("cut", segments.subList(0, 1));
+    network.runFor(SECOND_US);
+    member.receiveFilter = frame -> false;
+    requestCut(member, CUT);
+    network.runFor(SECOND_US / 10);
+
+    answerCuts(edge, new CutResult(Status.SAVED, "cut", 2)); // Overtakes the entry.
+    network.origin.publishClip("cut", segments);
+    network.runUntil(() -> !results.isEmpty(), SECOND_US / 10);
+    member.requestClip("cut");
+    network.runFor(SECOND_US / 10);
+
+    assertThat(results).containsExactly(new CutResult(Status.SAVED, "cut", 2));
+    assertThat(member.fetchedClipIndexes).containsExactly(0, 1);
   }
 
   private void requestCut(TestPhone phone, FanCut cut) {

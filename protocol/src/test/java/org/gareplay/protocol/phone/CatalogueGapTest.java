@@ -154,6 +154,34 @@ class CatalogueGapTest {
     assertThat(member.catalogueChanges).hasSize(ClipEntry.SYNCHRONISED_COUNT);
   }
 
+  @Test
+  void shouldNotConfirmClipByTheAnswerOfAnEdgeThatMissedTheWithdrawal() {
+    member.running = false;
+    network.edges.forEach(edge -> edge.originConnected = false);
+    origin.publishWithdrawal("goal", segments);
+    SignedRecord newest = publication;
+    for (int index = 0; index < 70; index++) {
+      newest = origin.publishClip("clip-" + index, segments);
+    }
+    member.running = true;
+
+    member.receiveRecord(newest); // From another sector's heads.
+    network.runFor(3 * SECOND_US);
+
+    assertThat(member.listDownlink(DownlinkMessage.RecordDelivery.class))
+        .anyMatch(delivery -> delivery.record().getBody().equals(publication.getBody()));
+    assertThat(member.clipConfirmations).containsExactly(Map.entry("goal", false));
+  }
+
+  @Test
+  void shouldReportEvictedClipAsUnconfirmed() {
+    for (int index = 0; index < 1024; index++) {
+      member.receiveRecord(origin.publishClip("clip-" + index, segments));
+    }
+
+    assertThat(member.clipConfirmations).containsExactly(Map.entry("goal", false));
+  }
+
   /** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
   private void resumeAfterCatalogueGap() {
     for (int index = 0; index < ClipEntry.SYNCHRONISED_COUNT; index++) {

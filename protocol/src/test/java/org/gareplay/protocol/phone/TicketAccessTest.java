@@ -17,6 +17,7 @@ import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,6 +301,24 @@ class TicketAccessTest {
     network.streamSegments(10);
 
     assertThat(late.catalogueChanges).map(ClipEntry::name).containsExactly("goal");
+  }
+
+  @Test
+  void shouldEndTheDutyOfARevokedStandby() {
+    network.enrolViewers(3);
+    network.streamSegments(2);
+    TestPhone standby =
+        network.phones.stream().filter(TestPhone::isStandby).findAny().orElseThrow();
+    origin.publishAccess(new Revocation(standby.id, 1));
+    network.runFor(SECOND_US / 5);
+    standby.clearTraffic();
+
+    network.listHeads().forEach(head -> head.running = false);
+    network.streamSegments(3);
+
+    assertThat(standby.listUplink(UplinkMessage.Heartbeat.class)).isEmpty();
+    assertThat(standby.listBroadcasts(FrameBody.Data.class)).isEmpty();
+    assertThat(standby.getStatus().head()).isFalse();
   }
 
   /** Does what the origin does, and waits until the overlap has ended. */

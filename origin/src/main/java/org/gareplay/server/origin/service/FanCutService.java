@@ -13,6 +13,7 @@ import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.replica.ClientTransport;
 import org.gareplay.server.origin.replica.ClientTransport.Client;
+import org.gareplay.server.origin.state.MatchState;
 
 /**
  * Executes fans' cuts from edges and from the HTTP API. Equal cuts that arrive while one is running
@@ -23,13 +24,15 @@ public final class FanCutService {
   private static final int MAX_RUNNING_COUNT = CommandSubmitter.MAX_PENDING_COUNT / 4;
 
   private final CommandService commands;
+  private final MatchState state;
   private final ClientTransport clients;
 
   /** For each running cut, the callbacks that wait for its next execution. */
   private final Map<Command.CutForFan, List<Consumer<CommandResult>>> waitersByCut =
       new HashMap<>();
 
-  public FanCutService(CommandService commands, ClientTransport clients) {
+  public FanCutService(CommandService commands, MatchState state, ClientTransport clients) {
+    this.state = state;
     this.commands = commands;
     this.clients = clients;
   }
@@ -80,7 +83,8 @@ public final class FanCutService {
     }
   }
 
-  private static CutResult convertResult(CommandResult result) {
+  /** This replica has applied the entry of a saved cut, but the edge may not have it yet. */
+  private CutResult convertResult(CommandResult result) {
     return new CutResult(
         switch (result.status()) {
           case OK -> CutResult.Status.SAVED;
@@ -91,6 +95,7 @@ public final class FanCutService {
           case DISK_FULL -> CutResult.Status.DISK_FULL;
           case UNAVAILABLE -> CutResult.Status.UNCONFIRMED;
         },
-        result.message());
+        result.message(),
+        result.isOk() ? state.getCatalogue().getLastSequence() : 0);
   }
 }

@@ -156,6 +156,11 @@ public final class ContentCatalogue {
     return directory;
   }
 
+  /** Returns the sequence of the newest clip entry, or 0. */
+  public int getClipSequence() {
+    return clipsBySequence.isEmpty() ? 0 : clipsBySequence.lastKey();
+  }
+
   public TimelineMonitor getTimelines() {
     return timelines;
   }

@@ -1,13 +1,19 @@
 package org.gareplay.protocol.edge.session;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -18,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes the phones' cuts to the origin in batches, with equal ones merged. A phone gets the result
  * of a batch that left after its request, so it never sees an outdated one. Phones repeat what is
- * lost.
+ * lost. The clip's entry precedes the reply to a saved cut, because the cut may have extended it.
  */
 public final class CutService {
   /** The cuts of a ticket: this many at once, then one per {@link #REFILL_INTERVAL_S}. */
@@ -54,7 +60,10 @@ public final class CutService {
 
   private record Waiter(int connectionId, Admission admission) {}
 
+  private record Answer(long batchId, CutResult result, Collection<Waiter> waiters) {}
+
   private final EdgeHost host;
+  private final ContentCatalogue catalogue;
   private final Downlink downlink;
 
   /** The waiters of each cut by phone id, so that repetitions take no memory. */
@@ -62,6 +71,10 @@ public final class CutService {
 
   private final NavigableMap<Long, Map<FanCut, Map<Integer, Waiter>>> batchesBySendTimeUs =
       new TreeMap<>();
+
+  /** The answers that have overtaken their clip entries, until their batch's timeout. */
+  private final List<Answer> pendingAnswers = new ArrayList<>();
+
   private final Map<Integer, TokenBucket> allowancesByPhoneId = new HashMap<>();
 
   /**
@@ -71,8 +84,9 @@ public final class CutService {
 
   private long sentAtUs = Times.NEVER_US;
 
-  public CutService(EdgeHost host, Downlink downlink) {
+  public CutService(EdgeHost host, ContentCatalogue catalogue, Downlink downlink) {
     this.host = host;
+    this.catalogue = catalogue;
     this.downlink = downlink;
   }
 
@@ -100,8 +114,13 @@ public final class CutService {
     sendDueBatch(nowUs);
   }
 
-  /** The edge's tick must call this too. */
-  public void sendDueBatch(long nowUs) {
+  public void onTimer(long nowUs) {
+    pendingAnswers.removeIf(
+        answer -> nowUs - answer.batchId > BATCH_TIMEOUT_US || trySendAnswer(answer));
+    sendDueBatch(nowUs);
+  }
+
+  private void sendDueBatch(long nowUs) {
     if (unsentCuts.isEmpty() || nowUs - sentAtUs < BATCH_INTERVAL_US) {
       return;
     }
@@ -124,14 +143,35 @@ public final class CutService {
     Map<Integer, Waiter> waiters = batch == null ? null : batch.remove(cut);
     // A phone repeats an unconfirmed cut, which the next leader may save.
     if (waiters != null && result.status() != CutResult.Status.UNCONFIRMED) {
-      for (Waiter waiter : waiters.values()) {
-        waiter.admission.result = result;
-        sendReply(waiter.connectionId, waiter.admission.request, result);
+      Answer answer = new Answer(batchId, result, waiters.values());
+      if (!trySendAnswer(answer)) {
+        pendingAnswers.add(answer);
       }
     }
   }
 
+  private boolean trySendAnswer(Answer answer) {
+    if (catalogue.getClipSequence() < answer.result.sequence()) {
+      return false;
+    }
+    for (Waiter waiter : answer.waiters) {
+      waiter.admission.result = answer.result;
+      sendReply(waiter.connectionId, waiter.admission.request, answer.result);
+    }
+    return true;
+  }
+
   private void sendReply(int connectionId, UplinkMessage.CutRequest request, CutResult result) {
-    downlink.sendMessage(connectionId, new DownlinkMessage.CutReply(request.requestId(), result));
+    CutResult reply = result;
+    SignedRecord entry =
+        result.status() == CutResult.Status.SAVED
+            ? catalogue.findRecord(RecordKey.forClipName(result.text()))
+            : null;
+    if (entry != null) {
+      downlink.sendMessage(connectionId, new DownlinkMessage.RecordDelivery(entry, 0));
+      reply =
+          new CutResult(result.status(), result.text(), ((ClipEntry) entry.getBody()).sequence());
+    }
+    downlink.sendMessage(connectionId, new DownlinkMessage.CutReply(request.requestId(), reply));
   }
 }

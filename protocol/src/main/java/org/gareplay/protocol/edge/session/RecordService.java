@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.catalogue.RenditionSelector;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,11 @@ public final class RecordService {
     if (key.kind() == RecordKey.Kind.TIMELINE) {
       subscribeSession(nowUs, session, key.value());
     } else if (record != null) {
+      if (key.kind() == RecordKey.Kind.CLIP_NAME && record.getBody() instanceof ClipEntry clip) {
+        downlink.sendMessage(
+            session.connectionId,
+            new DownlinkMessage.LookupResult(clip.sequence(), catalogue.getClipSequence()));
+      }
       sendRecord(nowUs, session, record);
     } else if (key.namesSegment() && catalogue.fetchSegment(nowUs, resolveSegment(session, key))) {
       pendingRequests.add(new PendingRequest(key, session));

@@ -11,6 +11,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Keeps the clip catalogue current: applies verified entries, and requests the missing ones. */
 public final class ClipEntries {
@@ -29,6 +30,7 @@ public final class ClipEntries {
   private final Supplier<Directory> directory;
   private final ClipCatalogue catalogue;
   private long lookupDueUs = Times.NEVER_US;
+  private DownlinkMessage.LookupResult lookupResult = new DownlinkMessage.LookupResult(0, 0);
 
   ClipEntries(
       ClipCatalogue catalogue,
@@ -101,6 +103,10 @@ public final class ClipEntries {
     }
   }
 
+  public void onLookupResult(DownlinkMessage.LookupResult result) {
+    lookupResult = result;
+  }
+
   boolean isNew(SignedRecord record, ClipEntry clip, boolean fromEdge) {
     return isApplicable(record, clip, fromEdge)
         || (requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))
@@ -141,7 +147,11 @@ public final class ClipEntries {
 
   private boolean isApplicable(SignedRecord record, ClipEntry clip, boolean fromEdge) {
     return catalogue.isNew(
-        record, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
+        record,
+        fromEdge
+            && lookupResult.entrySequence() == clip.sequence()
+            && catalogue.isAnswerCurrent(lookupResult.catalogueSequence())
+            && requests.isPending(RecordKey.forClipName(clip.name())));
   }
 
   private void removeWithdrawnUpload(ClipEntry clip) {

@@ -26,6 +26,9 @@ public final class CutRequester {
   private long lastRequestId = Long.MIN_VALUE;
   private long sendDueUs = Long.MIN_VALUE;
 
+  /** The copies of the oldest submission that have been sent. */
+  private int sentCount;
+
   public CutRequester(LocalTimer timer, EdgeSelector edge) {
     this.timer = timer;
     this.edge = edge;
@@ -45,7 +48,12 @@ public final class CutRequester {
 
   public void onReply(DownlinkMessage.CutReply reply) {
     if (!submissions.isEmpty() && submissions.element().request.requestId() == reply.requestId()) {
-      completeOldest(reply.result());
+      CutResult result = reply.result();
+      // Each copy is a command of its own, and an unanswered one may still be executed.
+      completeOldest(
+          result.status() == CutResult.Status.SAVED || sentCount == 1
+              ? result
+              : new CutResult(CutResult.Status.UNCONFIRMED, result.text()));
     }
   }
 
@@ -55,6 +63,7 @@ public final class CutRequester {
   }
 
   private void completeOldest(CutResult result) {
+    sentCount = 0;
     sendDueUs = Long.MIN_VALUE;
     timer.scheduleTimer(timer.getNowUs());
     submissions.remove().callback.accept(result);
@@ -70,6 +79,7 @@ public final class CutRequester {
         edge.sendRequest(new UplinkMessage.Ping(timer.getNowUs(), true));
       }
       edge.sendMessage(submissions.element().request);
+      sentCount++;
       sendDueUs = timer.getNowUs() + MIN_RETRY_INTERVAL_US + edge.getRoundTrip().getTimeoutUs();
       timer.scheduleTimer(sendDueUs);
     }

@@ -19,6 +19,7 @@ public final class DutyBudget {
   private final PhoneHost host;
   private final ChecksummedEntry entry;
   private DutyLimits limits = DutyLimits.DEFAULT;
+  private boolean ticketRejected;
   private long mobileBytes;
 
   /**
@@ -61,6 +62,11 @@ public final class DutyBudget {
     this.limits = limits;
   }
 
+  /** A rejected phone declines duty, also at a stale edge that still accepts its ticket. */
+  public void setTicketRejected(boolean rejected) {
+    ticketRejected = rejected;
+  }
+
   public void addMobileBytes(int byteCount) {
     mobileBytes += byteCount;
   }
@@ -74,7 +80,8 @@ public final class DutyBudget {
   }
 
   public boolean isHeadDutyAllowed() {
-    return limits.headDutyAllowed()
+    return !ticketRejected
+        && limits.headDutyAllowed()
         && host.getBatteryLevel() >= limits.minBatteryLevel()
         && hasMobileData();
   }

@@ -196,6 +196,12 @@ public final class HeadRole {
     setDuty(Duty.MEMBER, HeadAssignment.NO_POSITION);
   }
 
+  /** Ends the duty without transmitting what is queued. */
+  public void stepDown() {
+    onDismissed();
+    relay.discardQueue();
+  }
+
   public void onEvidence(DownlinkMessage.ServiceEvidence evidence) {
     monitor.onEvidence(evidence, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
   }
@@ -242,8 +248,7 @@ public final class HeadRole {
     if (duty != Duty.MEMBER
         && nowUs - Math.max(resumedAtUs, edge.getHeardAtUs())
             > LIMIT_US + edge.getRoundTrip().getTimeoutUs()) {
-      onDismissed();
-      relay.discardQueue();
+      stepDown();
     }
     RosterView.Loss loss = duty == Duty.STANDBY ? monitor.pollTakeover() : null;
     if (loss != null && assignment != null) {

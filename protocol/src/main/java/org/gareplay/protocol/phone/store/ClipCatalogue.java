@@ -128,6 +128,14 @@ public final class ClipCatalogue {
   }
 
   /**
+   * Returns whether a lookup that an edge answered at {@code catalogueSequence} is conclusive: any
+   * later entry is one that this phone synchronises.
+   */
+  public boolean isAnswerCurrent(int catalogueSequence) {
+    return catalogueSequence >= getNewestSequence() - ClipEntry.SYNCHRONISED_COUNT;
+  }
+
+  /**
    * Old entries are accepted only as the answer to a lookup, or under a later key than the one held
    * for their sequence: any other could undo a withdrawal.
    */
@@ -141,7 +149,7 @@ public final class ClipCatalogue {
   /**
    * Adds a verified entry, and returns whether it replaces another one for its name.
    *
-   * @param unconfirmedListener receives each clip that the entry shows to be unconfirmed
+   * @param unconfirmedListener receives each clip that the entry evicts, or shows to be unconfirmed
    */
   public boolean addEntry(SignedRecord record, Consumer<String> unconfirmedListener) {
     ClipEntry clip = getClip(record);
@@ -163,9 +171,22 @@ public final class ClipCatalogue {
     }
     recordsByName.put(clip.name(), record);
     if (recordsByName.size() > MAX_CLIP_COUNT) {
-      clearUnconfirmed(recordsByName.remove(recordsByName.keySet().iterator().next()));
+      evictOldestClip(unconfirmedListener);
     }
     return !clip.equals(current);
+  }
+
+  /** An evicted clip is unconfirmed, because a missed withdrawal would no longer be looked up. */
+  private void evictOldestClip(Consumer<String> unconfirmedListener) {
+    ClipEntry evicted =
+        recordsByName.values().stream()
+            .map(ClipCatalogue::getClip)
+            .min(Comparator.comparing(clip -> clip.rank() == ClipEntry.Rank.PINNED))
+            .orElseThrow(IllegalStateException::new);
+    clearUnconfirmed(recordsByName.remove(evicted.name()));
+    if (!evicted.withdrawn()) {
+      unconfirmedListener.accept(evicted.name());
+    }
   }
 
   private void clearUnconfirmed(@Nullable SignedRecord record) {
