@@ -101,6 +101,12 @@ final class ProblemRules {
     warnings.addAll(listCutLinks(status.origins()));
     warnings.addAll(listServerProblems("edge", status.edges(), ProblemRules::listEdgeProblems));
     warnings.addAll(IngestProblems.listProblems(status.origins()));
+    status.origins().stream()
+        .map(DeploymentStatus.Node::report)
+        .filter(Objects::nonNull)
+        .flatMap(origin -> origin.uploadProblems().stream())
+        .distinct()
+        .forEach(warnings::add);
     streams.forEach(stream -> warnings.addAll(listCameraProblems(stream)));
     status.origins().stream()
         .map(DeploymentStatus.Node::report)

@@ -19,7 +19,8 @@ class IngestProblemsTest {
             List.of());
     ReplicaStatus replica =
         new ReplicaStatus(0, ReplicaStatus.Role.LEADER, 0, 1, 1, List.of(), 0, 0, 0);
-    OriginStatus origin = new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), ingest);
+    OriginStatus origin =
+        new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), List.of(), ingest);
     DeploymentStatus status =
         new DeploymentStatus(
             List.of(new DeploymentStatus.Node<>(0, URI.create("http://localhost"), origin, null)),

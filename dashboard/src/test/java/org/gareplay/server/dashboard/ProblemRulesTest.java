@@ -86,7 +86,8 @@ class ProblemRulesTest {
       ReplicaStatus.Role role, String problem, int expectedCount) {
     ReplicaStatus replica = new ReplicaStatus(0, role, 0, 1, 1, List.of(), 9, 0, 0);
     OriginStatus origin =
-        new OriginStatus(replica, problem, 0, 0, 0, 0, 0, 0, List.of(), IngestStatus.NONE);
+        new OriginStatus(
+            replica, problem, 0, 0, 0, 0, 0, 0, List.of(), List.of(), IngestStatus.NONE);
     DeploymentStatus status =
         new DeploymentStatus(List.of(new Node<>(0, URL, origin, null)), List.of());
 
@@ -117,7 +118,7 @@ class ProblemRulesTest {
     return new Node<>(
         id,
         URL,
-        new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), IngestStatus.NONE),
+        new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), List.of(), IngestStatus.NONE),
         null);
   }
 }

@@ -73,7 +73,12 @@ public final class ApiRouter {
     RoutesConfig errors = http.getRoutes();
     errors.exception(
         CommandException.class,
-        (error, context) -> sendError(context, getHttpStatus(error.toResult().status()), error));
+        (error, context) -> {
+          if (error.toResult().status() == CommandResult.Status.LIMIT_REACHED) {
+            context.header("Retry-After", "10");
+          }
+          sendError(context, getHttpStatus(error.toResult().status()), error);
+        });
     errors.exception(
         IllegalArgumentException.class, (error, context) -> sendError(context, 400, error));
     errors.exception(
@@ -95,6 +100,7 @@ public final class ApiRouter {
       case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
       case CONFLICT -> 409;
+      case LIMIT_REACHED -> 429;
       case UNAVAILABLE -> 503;
       case DISK_FULL -> 507;
     };
@@ -393,6 +399,10 @@ public final class ApiRouter {
 
   public static boolean isOperator(Context context) {
     return getPhoneId(context) == Clip.OPERATOR;
+  }
+
+  public static boolean isAdmin(Context context) {
+    return getCaller(context).role() == Account.Role.ADMIN;
   }
 
   public static void requireOperator(Context context, String action) {

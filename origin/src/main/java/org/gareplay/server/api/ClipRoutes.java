@@ -1,6 +1,7 @@
 package org.gareplay.server.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
@@ -60,6 +61,7 @@ public final class ClipRoutes {
       boolean approved,
       boolean hidden,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transcoding,
+      @Nullable String transcodingError,
       @Nullable String endReason,
       @Nullable MomentView moment) {}
 
@@ -98,6 +100,7 @@ public final class ClipRoutes {
     router.addFanRoute("POST clips", this::cutClip);
     router.addFanRoute("GET clips/{name}", this::sendVisibleClip);
     router.addOperatorRoute("POST clips/{name}/approve", this::approveClip);
+    addEditRoute(router, "reject", Command.RejectClip::new);
     addEditRoute(router, "withdraw", name -> new Command.ModerateClip(name, false));
     addEditRoute(router, "pin", name -> new Command.SetClipPinned(name, true));
     addEditRoute(router, "unpin", name -> new Command.SetClipPinned(name, false));
@@ -122,9 +125,13 @@ public final class ClipRoutes {
     long deadlineNs = System.nanoTime() + TRANSCODING_TIMEOUT.toNanos();
     while (replica.queryMatch(match -> match.getUploads().isTranscoding(name))) {
       if (System.nanoTime() > deadlineNs || ApiRouter.awaitShutdown(context, TRANSCODING_POLL_MS)) {
-        context.status(HttpStatus.ACCEPTED);
-        break;
+        sendClip(replica, context.status(HttpStatus.ACCEPTED), name);
+        return;
       }
+    }
+    if (!replica.queryMatch(match -> match.getCatalogue().wasApproved(name))) {
+      throw new ConflictResponse(
+          "clip \"" + name + "\" was deleted or could not be transcoded, and is not published");
     }
     sendClip(replica, context, name);
   }
@@ -317,6 +324,7 @@ public final class ClipRoutes {
         match.getCatalogue().wasApproved(clip.name()),
         isHidden(match, clip),
         match.getUploads().isTranscoding(clip.name()),
+        forOperator ? match.getUploads().findError(clip.name()) : null,
         clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null,
         describeMoment(match, clip));
   }

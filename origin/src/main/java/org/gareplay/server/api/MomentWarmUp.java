@@ -89,6 +89,7 @@ public final class MomentWarmUp {
         false,
         false,
         null,
+        null,
         moment);
   }
 }

@@ -2,6 +2,7 @@ package org.gareplay.server.api;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -23,17 +24,23 @@ public final class RecordingReader {
    *
    * @return whether the file has all pieces
    * @throws CommandException with {@code UNAVAILABLE} while a piece is missing here but may exist
-   *     on a peer, or with {@code CONFLICT} once the recording is deleted
+   *     on a peer, or with {@code CONFLICT} once the recording is deleted, or with {@code
+   *     DISK_FULL} if the file would leave less than {@code minFreeBytes}
    */
-  public static boolean writeFile(OriginReplica replica, StoredRecording recording, Path file)
+  public static boolean writeFile(
+      OriginReplica replica, StoredRecording recording, Path file, long minFreeBytes)
       throws IOException, InterruptedException {
     try (OutputStream output = Files.newOutputStream(file)) {
+      FileStore fileStore = Files.getFileStore(file);
+      long remainingBytes = recording.byteCount();
       for (int pieceIndex = 0; pieceIndex < recording.pieceCount(); pieceIndex++) {
+        SegmentFiles.checkFreeSpace(fileStore, "a transcoder", minFreeBytes + remainingBytes);
         byte[] piece = awaitPiece(replica, recording, pieceIndex);
         if (piece.length == 0) {
           return false;
         }
         output.write(piece);
+        remainingBytes -= piece.length;
       }
     }
     return true;

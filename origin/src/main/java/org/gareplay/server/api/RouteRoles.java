@@ -20,7 +20,11 @@ final class RouteRoles {
           "GET tickets");
 
   private static final Set<String> MODERATOR_ROUTES =
-      Set.of("POST clips/{name}/approve", "POST clips/{name}/withdraw", "DELETE feeds/{name}");
+      Set.of(
+          "POST clips/{name}/approve",
+          "POST clips/{name}/reject",
+          "POST clips/{name}/withdraw",
+          "DELETE feeds/{name}");
 
   private static final Set<String> EDITOR_ROUTES =
       Set.of(

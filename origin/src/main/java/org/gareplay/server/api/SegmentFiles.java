@@ -13,12 +13,10 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.state.FanUpload;
 
 /** The transcoded segments of an upload, one file each, so that only one is in memory at a time. */
 public final class SegmentFiles extends AbstractList<CaptureChunk> {
-  /** Uploads share the disk with the match, and must leave it several minutes of live video. */
-  public static final long MIN_FREE_BYTES = 256 << 20;
-
   private final Path directory;
   private int segmentCount;
 
@@ -39,7 +37,7 @@ public final class SegmentFiles extends AbstractList<CaptureChunk> {
   @Override
   public boolean add(CaptureChunk segment) {
     try {
-      checkFreeSpace(Files.getFileStore(directory), "an upload", MIN_FREE_BYTES);
+      checkFreeSpace(Files.getFileStore(directory), "an upload", FanUpload.MIN_FREE_BYTES);
       Files.write(
           getFile(segmentCount), OriginMessage.writeChunk(new WireWriter(), segment).toByteArray());
     } catch (IOException e) {

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class FeedSaver {
   static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
+  /** Twice the log's reserve. Approved video may use space that new submissions may not. */
+  private static final long MIN_FREE_BYTES = 128 << 20;
+
   private static final Logger logger = LoggerFactory.getLogger(FeedSaver.class);
 
   private final OriginReplica replica;
@@ -140,7 +143,7 @@ final class FeedSaver {
   private FileState awaitFile(StoredRecording recording, Path file) throws InterruptedException {
     for (; !cancelled; LockSupport.parkNanos(RETRY_INTERVAL.toNanos())) {
       try {
-        return RecordingReader.writeFile(replica, recording, file)
+        return RecordingReader.writeFile(replica, recording, file, MIN_FREE_BYTES)
             ? FileState.COMPLETE
             : FileState.TRUNCATED;
       } catch (IOException | CommandException e) {

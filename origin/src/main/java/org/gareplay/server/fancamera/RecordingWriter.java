@@ -10,6 +10,7 @@ import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.RecordingChange.Checkpoint;
+import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class RecordingWriter {
       SegmentFiles.checkFreeSpace(
           Files.getFileStore(replica.getOptions().dataDirectory()),
           "a feed",
-          SegmentFiles.MIN_FREE_BYTES);
+          FanUpload.MIN_FREE_BYTES);
     }
     while (uncommitted.size() >= AddPiece.MAX_BYTES) {
       commitPiece(null);

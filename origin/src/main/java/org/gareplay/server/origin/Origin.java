@@ -39,6 +39,7 @@ import org.gareplay.server.origin.service.PublicationService;
 import org.gareplay.server.origin.state.AccountState;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SectorPeaks;
+import org.gareplay.server.origin.state.UploadProblems;
 import org.gareplay.server.replication.DirectoryMarkers;
 import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.ReplicaContext;
@@ -366,6 +367,7 @@ public final class Origin {
         malformedMessageCount,
         time.getWallClockSkewMs(),
         ingest.listStreamsOnBackup(),
+        UploadProblems.listProblems(state, time.getNowMs(), log.getStatus().freeBytes()),
         ingest.getStatus());
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkewMs how far this replica's wall clock is ahead of the median replica's
  * @param streamsOnBackup the streams whose publisher plays a backup input; only the leader knows
  *     them
+ * @param uploadProblems the fans' uploads that make no progress
  */
 public record OriginStatus(
     ReplicaStatus replica,
@@ -24,4 +25,5 @@ public record OriginStatus(
     long malformedMessageCount,
     long clockSkewMs,
     List<String> streamsOnBackup,
+    List<String> uploadProblems,
     IngestStatus ingest) {}

@@ -125,7 +125,9 @@ public final class OriginServer implements AutoCloseable {
   /** Lets running requests finish, then stops the replica. */
   @Override
   public synchronized void close() {
+    long deadlineNs = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
     router.drainRequests(SHUTDOWN_TIMEOUT);
+    uploads.drainPieces(deadlineNs);
     uploads.close();
     feeds.close();
     http.close();

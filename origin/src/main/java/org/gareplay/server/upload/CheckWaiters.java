@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.state.FanUpload;
@@ -61,14 +62,15 @@ final class CheckWaiters implements AutoCloseable {
   }
 
   private static boolean isClip(MatchState match, String name) {
-    if (match.getCatalogue().findClip(name) != null) {
+    Clip clip = match.getCatalogue().findClip(name);
+    if (clip != null && match.isSaved(clip.firstSegment())) {
       return true;
     }
     FanUpload upload =
         Optional.ofNullable(match.getUploads().findUpload(name))
             .orElseThrow(() -> new CommandException(Status.CONFLICT, "the upload was deleted"));
     if (upload.stage() == FanUpload.Stage.REFUSED) {
-      throw new HttpResponseException(HttpStatus.UNPROCESSABLE_CONTENT.getCode(), upload.refusal());
+      throw new HttpResponseException(HttpStatus.UNPROCESSABLE_CONTENT.getCode(), upload.error());
     }
     return false;
   }

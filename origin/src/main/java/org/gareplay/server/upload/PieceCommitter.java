@@ -8,10 +8,14 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import org.gareplay.server.api.SegmentFiles;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.UploadChange;
+import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.runtime.OriginReplica;
 
 /**
@@ -38,14 +42,28 @@ final class PieceCommitter implements AutoCloseable {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            SegmentFiles.checkFreeSpace(fileStore, "an upload", SegmentFiles.MIN_FREE_BYTES);
+            SegmentFiles.checkFreeSpace(fileStore, "an upload", FanUpload.MIN_FREE_BYTES);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
           replica.executeCommand(
               new Command.ChangeRecording(piece, Command.ChangeRecording.ANY_HOST, bytes));
         },
-        threads);
+        this::executeTask);
+  }
+
+  private void executeTask(Runnable task) {
+    try {
+      threads.execute(task);
+    } catch (RejectedExecutionException e) {
+      throw new CommandException(CommandResult.Status.UNAVAILABLE, "the replica is stopping");
+    }
+  }
+
+  /** Tells the leader that the fan still sends, although no byte is stored. Does not block. */
+  void postponeExpiry(String name) {
+    AddPiece empty = new AddPiece(name, UploadChange.RECORDING_ID, 0, 0, null);
+    var unused = replica.submitCommand(new Command.ChangeRecording(empty));
   }
 
   @Override

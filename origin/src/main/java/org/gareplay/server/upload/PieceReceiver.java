@@ -38,8 +38,12 @@ final class PieceReceiver {
     freeBytes = heapBytes / HEAP_BYTES_PER_PIECE_BYTE;
   }
 
-  /** Answers the request once the result of {@code handler}, which must not block, completes. */
-  void receivePiece(Context context, Function<byte[], CompletableFuture<Void>> handler)
+  /**
+   * Answers the request once the result of {@code handler} completes, and calls {@code
+   * failureListener} before an error. Neither may block.
+   */
+  void receivePiece(
+      Context context, Function<byte[], CompletableFuture<Void>> handler, Runnable failureListener)
       throws IOException {
     long sizeBytes = context.req().getContentLengthLong();
     if (sizeBytes < 0) {
@@ -49,13 +53,22 @@ final class PieceReceiver {
     Requests.checkBodySize(sizeBytes, AddPiece.MAX_BYTES);
     int phoneId = ApiRouter.getPhoneId(context);
     ServletInputStream input = context.req().getInputStream();
+    // Within the router's permit, so that a stopping replica waits for one or the other.
+    if (!tryReserve(phoneId, sizeBytes)) {
+      failureListener.run();
+      throw createBusyError(context);
+    }
     context.future(
         () ->
-            tryReserve(phoneId, sizeBytes)
-                ? readBody(input, (int) sizeBytes)
-                    .thenCompose(handler)
-                    .whenComplete((result, failure) -> releaseReservation(phoneId, sizeBytes))
-                : CompletableFuture.failedFuture(createBusyError(context)));
+            readBody(input, (int) sizeBytes)
+                .thenCompose(handler)
+                .whenComplete(
+                    (result, failure) -> {
+                      releaseReservation(phoneId, sizeBytes);
+                      if (failure != null) {
+                        failureListener.run();
+                      }
+                    }));
   }
 
   private static ServiceUnavailableResponse createBusyError(Context context) {
@@ -75,6 +88,14 @@ final class PieceReceiver {
   private synchronized void releaseReservation(int phoneId, long sizeBytes) {
     freeBytes += sizeBytes;
     countsByPhoneId.computeIfPresent(phoneId, (id, count) -> count == 1 ? null : count - 1);
+    notifyAll();
+  }
+
+  /** Waits until no piece is in flight, or until {@link System#nanoTime} passes the deadline. */
+  synchronized void awaitIdle(long deadlineNs) throws InterruptedException {
+    while (!countsByPhoneId.isEmpty() && deadlineNs - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
+    }
   }
 
   private static CompletableFuture<byte[]> readBody(ServletInputStream input, int sizeBytes) {

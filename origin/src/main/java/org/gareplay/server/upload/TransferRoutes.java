@@ -1,5 +1,6 @@
 package org.gareplay.server.upload;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
@@ -7,7 +8,6 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,24 +32,39 @@ final class TransferRoutes {
   static final String DEFAULT_TITLE = "Fan video";
 
   private static final int NAME_DIGIT_COUNT = 16;
+  private static final String DELETED = "deleted";
 
   record StartRequest(@Nullable String key, @Nullable Long sizeBytes, @Nullable String title) {}
 
-  /** An upload as openapi.yaml describes it. It has sizes until it is accepted. */
+  /** An upload as openapi.yaml describes it. It has sizes until it is accepted or deleted. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record UploadView(
       String name,
       String state,
       @Nullable Integer sizeBytes,
       @Nullable Integer storedBytes,
-      @Nullable String error) {}
+      @Nullable String error) {
+    UploadView(String name, String state) {
+      this(name, state, null, null, null);
+    }
+
+    @JsonIgnore
+    boolean isReceiving() {
+      return state.equals(formatStage(Stage.RECEIVING));
+    }
+  }
 
   private final OriginReplica replica;
   private final UploadAdmission admission;
   private final PieceCommitter committer;
-  private final PieceReceiver receiver = new PieceReceiver(Runtime.getRuntime().maxMemory());
+  private final PieceReceiver receiver;
 
-  TransferRoutes(OriginReplica replica, UploadAdmission admission, PieceCommitter committer) {
+  TransferRoutes(
+      OriginReplica replica,
+      UploadAdmission admission,
+      PieceReceiver receiver,
+      PieceCommitter committer) {
+    this.receiver = receiver;
     this.replica = replica;
     this.admission = admission;
     this.committer = committer;
@@ -84,18 +99,32 @@ final class TransferRoutes {
     String hash =
         Sha256.hashBytes((phoneId + " " + key).getBytes(StandardCharsets.UTF_8)).toString();
     String name = "upload-" + hash.substring(0, NAME_DIGIT_COUNT);
-    if (replica.queryMatch(match -> findUpload(match, name, phoneId)).isEmpty()) {
-      admission.admitUpload(context);
+    // The name of an upload that was deleted before its acceptance is free again.
+    boolean known =
+        replica.queryMatch(
+            match ->
+                match.getUploads().findUpload(name) != null
+                    || match.getCatalogue().findClip(name) != null);
+    if (!known) {
+      admission.admitUpload(context, sizeBytes);
       replica.executeCommand(
           new Command.ChangeRecording(
               new UploadChange.Start(
                   name, phoneId, title.isEmpty() ? DEFAULT_TITLE : title, (int) sizeBytes)));
     }
     UploadView upload = getOwnUpload(context, name);
-    if (upload.sizeBytes() != null && upload.sizeBytes() != sizeBytes) {
-      throw new CommandException(
-          CommandResult.Status.CONFLICT,
-          "the key belongs to a file of " + upload.sizeBytes() + " bytes");
+    replica
+        .queryMatch(match -> Optional.ofNullable(match.getUploads().findStart(name)))
+        .filter(start -> start.sizeBytes() != sizeBytes)
+        .ifPresent(
+            start -> {
+              throw new CommandException(
+                  CommandResult.Status.CONFLICT,
+                  "the key belongs to a file of " + start.sizeBytes() + " bytes");
+            });
+    if (known && upload.isReceiving()) {
+      committer.postponeExpiry(name);
+      admission.admitPiece(context, name);
     }
     context.json(upload);
   }
@@ -103,23 +132,29 @@ final class TransferRoutes {
   private void receivePiece(Context context) throws IOException {
     String name = context.pathParam("name");
     int offset = Requests.readOffset(context);
-    boolean receiving = getOwnUpload(context, name).state().equals(formatStage(Stage.RECEIVING));
-    if (receiving) {
-      admission.admitPiece(context);
-    }
+    boolean receiving = getOwnUpload(context, name).isReceiving();
     receiver.receivePiece(
         context,
         bytes ->
             (receiving
                     ? committer.commitPiece(name, offset, bytes)
                     : CompletableFuture.<Void>completedFuture(null))
-                .thenRun(() -> context.json(getOwnUpload(context, name))));
+                .thenRun(() -> answerPiece(context, name)),
+        () -> committer.postponeExpiry(name));
+  }
+
+  private void answerPiece(Context context, String name) {
+    UploadView upload = getOwnUpload(context, name);
+    if (upload.state().equals(DELETED)) {
+      throw new NotFoundResponse("upload \"" + name + "\" was deleted");
+    }
+    context.json(upload);
   }
 
   private void deleteUpload(Context context) {
     String name = context.pathParam("name");
     replica.executeCommand(new Command.DeleteUpload(name, ApiRouter.getPhoneId(context)));
-    context.json(Map.of("name", name, "state", "deleted"));
+    context.json(new UploadView(name, DELETED));
   }
 
   private UploadView getOwnUpload(Context context, String name) {
@@ -133,12 +168,14 @@ final class TransferRoutes {
     Clip clip = match.getCatalogue().findClip(name);
     if (clip != null) {
       return clip.kind() == Clip.Kind.UPLOAD && clip.phoneId() == phoneId
-          ? Optional.of(new UploadView(name, "accepted", null, null, null))
+          ? Optional.of(
+              new UploadView(name, match.isSaved(clip.firstSegment()) ? "accepted" : DELETED))
           : Optional.empty();
     }
-    return Optional.ofNullable(match.getUploads().findUpload(name))
-        .filter(upload -> upload.start().phoneId() == phoneId)
-        .map(TransferRoutes::describeUpload);
+    FanUpload upload = match.getUploads().findUpload(name);
+    return Optional.ofNullable(match.getUploads().findStart(name))
+        .filter(start -> start.phoneId() == phoneId)
+        .map(start -> upload == null ? new UploadView(name, DELETED) : describeUpload(upload));
   }
 
   private static UploadView describeUpload(FanUpload upload) {
@@ -147,7 +184,7 @@ final class TransferRoutes {
         formatStage(upload.stage()),
         upload.start().sizeBytes(),
         upload.storedBytes(),
-        upload.stage() == Stage.REFUSED ? upload.refusal() : null);
+        upload.stage() == Stage.REFUSED ? upload.error() : null);
   }
 
   private static String formatStage(Stage stage) {

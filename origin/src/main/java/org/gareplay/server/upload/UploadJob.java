@@ -1,27 +1,33 @@
 package org.gareplay.server.upload;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.server.api.RecordingReader;
 import org.gareplay.server.api.SegmentFiles;
 import org.gareplay.server.ingest.InvalidVideoException;
+import org.gareplay.server.ingest.ProcessPriority;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
-import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.Upload;
 import org.gareplay.server.origin.entry.UploadChange;
+import org.gareplay.server.origin.service.UploadDispatcher;
 import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.origin.state.StoredRecording;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Transcodes one claimed upload: into its preview, or after its approval into all renditions. Both
  * use the same decoder and checks, so the preview proves that nothing of the file is missing.
  */
-final class UploadJob {
+final class UploadJob implements UploadDispatcher.Job {
   private static final Logger logger = LoggerFactory.getLogger(UploadJob.class);
   private static final VideoFormat PREVIEW_FORMAT =
       new VideoFormat(
@@ -39,80 +45,128 @@ final class UploadJob {
           /* maxFramesPerSecond= */ 30,
           /* draft= */ true);
 
-  /** A file that ends each transcoder must leave the queue. */
-  private static final int MAX_ATTEMPT_COUNT = 5;
-
-  /** A string of the log has at most 255 bytes. */
-  private static final int MAX_REASON_LENGTH = 255;
-
   private final OriginReplica replica;
-  private final FanUpload upload;
   private final int streamId;
-  private final boolean approved;
+  private final Executor workers;
+  private final Runnable reservationReleaser;
+  private boolean started;
+  private boolean closed;
+  private @Nullable Thread worker;
 
-  /** {@code upload} is the state before the claim of {@code streamId}. */
-  UploadJob(OriginReplica replica, FanUpload upload, int streamId) {
+  /** Calls {@code reservationReleaser} once the job's processes and files are gone. */
+  UploadJob(OriginReplica replica, int streamId, Executor workers, Runnable reservationReleaser) {
     this.replica = replica;
-    this.upload = upload;
     this.streamId = streamId;
-    approved = upload.stage() == FanUpload.Stage.TRANSCODING;
+    this.workers = workers;
+    this.reservationReleaser = reservationReleaser;
   }
 
-  /** Throws if another attempt may succeed, or the upload was deleted or claimed meanwhile. */
-  void runJob() throws IOException, InterruptedException {
+  @Override
+  public int getStreamId() {
+    return streamId;
+  }
+
+  @Override
+  public synchronized CompletableFuture<String> startJob(FanUpload claimed) {
+    started = true;
+    return CompletableFuture.supplyAsync(() -> runJob(claimed), workers)
+        .exceptionally(Throwable::toString);
+  }
+
+  /** The interruption also ends the job's ffmpeg processes. */
+  @Override
+  public synchronized void closeJob() {
+    closed = true;
+    if (!started) {
+      reservationReleaser.run();
+    } else if (worker != null) {
+      worker.interrupt();
+    }
+  }
+
+  /** Returns false if the job is closed. */
+  private synchronized boolean setWorker(@Nullable Thread thread) {
+    worker = thread;
+    return !closed;
+  }
+
+  private String runJob(FanUpload upload) {
+    try {
+      if (setWorker(Thread.currentThread())) {
+        transcodeUpload(upload);
+      }
+      return "the job ended without a result";
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      if (setWorker(null)) {
+        logger
+            .atWarn()
+            .addKeyValue("upload", upload.getName())
+            .addKeyValue("reason", e.toString())
+            .log("cannot transcode an upload now");
+      }
+      return reason;
+    } finally {
+      setWorker(null);
+      reservationReleaser.run();
+    }
+  }
+
+  private void transcodeUpload(FanUpload upload) throws IOException, InterruptedException {
+    boolean approved = upload.stage() == FanUpload.Stage.TRANSCODING;
+    (approved ? ProcessPriority.LOW : ProcessPriority.LOWEST).applyToCurrentThread();
+    VideoFormat format = approved ? VideoFormat.DEFAULT : PREVIEW_FORMAT;
     Path directory =
         Files.createTempDirectory(replica.getOptions().getTemporaryDirectory(), "upload");
     try {
-      Path file = directory.resolve("source");
-      StoredRecording recording =
-          replica.queryMatch(
-              match ->
-                  match.getRecordings().getRecording(upload.getName(), UploadChange.RECORDING_ID));
-      if (RecordingReader.writeFile(replica, recording, file)) {
-        transcodeFile(file);
-      } else {
-        giveUp("every stored copy of the upload is damaged; send it again");
+      List<CaptureChunk> segments =
+          normaliseTwiceIfInvalid(upload, directory.resolve("source"), format);
+      UploadChange.Start start = upload.start();
+      Clip.State state = approved ? Clip.State.PUBLISHED : Clip.State.PENDING;
+      new Upload(upload.getName(), start.title(), start.phoneId(), state, format.stream(), segments)
+          .createClaimedCommands(streamId, getWallClockMs(replica))
+          .forEachRemaining(replica::executeCommand);
+    } catch (InvalidVideoException e) {
+      // An approved file has been decoded before, and its preview may be all that is left of it.
+      if (approved) {
+        throw e;
       }
+      replica.executeCommand(
+          new Command.ChangeRecording(
+              new UploadChange.Refuse(upload.getName(), streamId, String.valueOf(e.getMessage()))));
     } finally {
       Directories.deleteRecursively(directory);
     }
   }
 
-  private void transcodeFile(Path file) throws IOException {
-    VideoFormat format = approved ? VideoFormat.DEFAULT : PREVIEW_FORMAT;
-    List<CaptureChunk> segments;
-    try {
-      segments = normaliseTwiceIfInvalid(file, format);
-    } catch (IOException | RuntimeException e) {
-      // An approved file has been decoded before, so it is not the cause.
-      boolean invalid = e instanceof InvalidVideoException && !approved;
-      boolean lastAttempt = upload.attemptCount() + 1 >= MAX_ATTEMPT_COUNT;
-      if (e instanceof CommandException
-          || Thread.currentThread().isInterrupted()
-          || !(invalid || lastAttempt)) {
-        throw e;
+  /**
+   * A read error looks like an invalid file to ffmpeg, and a refusal deletes the only copy. So the
+   * proof is a second failure with a new copy that is readable afterwards.
+   */
+  private List<CaptureChunk> normaliseTwiceIfInvalid(
+      FanUpload upload, Path file, VideoFormat format) throws IOException, InterruptedException {
+    for (int runCount = 1; ; runCount++) {
+      copyUpload(upload, file);
+      try {
+        return normaliseFile(file, format);
+      } catch (InvalidVideoException e) {
+        try (InputStream input = Files.newInputStream(file)) {
+          input.transferTo(OutputStream.nullOutputStream());
+        }
+        if (runCount == 2) {
+          throw e;
+        }
       }
-      giveUp(invalid ? String.valueOf(e.getMessage()) : "the origin could not process the upload");
-      return;
-    }
-    UploadChange.Start start = upload.start();
-    Clip.State state = approved ? Clip.State.PUBLISHED : Clip.State.PENDING;
-    Iterator<Command> commands =
-        new Upload(
-                upload.getName(), start.title(), start.phoneId(), state, format.stream(), segments)
-            .createCommands(streamId, getWallClockMs(replica));
-    while (commands.hasNext() && isClaimed()) {
-      replica.executeCommand(commands.next());
     }
   }
 
-  /** A killed decoder looks like an invalid file, whose refusal deletes the only copy. */
-  private static List<CaptureChunk> normaliseTwiceIfInvalid(Path file, VideoFormat format)
-      throws IOException {
-    try {
-      return normaliseFile(file, format);
-    } catch (InvalidVideoException firstFailure) {
-      return normaliseFile(file, format);
+  private void copyUpload(FanUpload upload, Path file) throws IOException, InterruptedException {
+    StoredRecording recording =
+        replica.queryMatch(
+            match ->
+                match.getRecordings().getRecording(upload.getName(), UploadChange.RECORDING_ID));
+    if (!RecordingReader.writeFile(replica, recording, file, FanUpload.MIN_FREE_BYTES)) {
+      throw new InvalidVideoException("every stored copy of the upload is damaged; send it again");
     }
   }
 
@@ -121,33 +175,6 @@ final class UploadJob {
     List<CaptureChunk> segments = new SegmentFiles(file.resolveSibling(""));
     UploadNormaliser.normaliseUpload(file, format, segments);
     return segments;
-  }
-
-  private boolean isClaimed() {
-    return replica.queryMatch(
-        match -> {
-          FanUpload current = match.getUploads().findUpload(upload.getName());
-          return current != null && current.claim().streamId() == streamId;
-        });
-  }
-
-  /** An approved upload still has its preview, which is complete. */
-  private void giveUp(String reason) {
-    String name = upload.getName();
-    if (approved) {
-      logger
-          .atError()
-          .addKeyValue("upload", name)
-          .addKeyValue("reason", reason)
-          .log("publishing an upload in the quality of its preview");
-      Clip clip = replica.queryMatch(match -> match.getCatalogue().getClip(name));
-      replica.executeCommand(new Command.AddClip(clip.withState(Clip.State.PUBLISHED)));
-    } else {
-      String text = reason.replaceAll("[^ -~]", "?");
-      text = text.substring(0, Math.min(text.length(), MAX_REASON_LENGTH));
-      replica.executeCommand(
-          new Command.ChangeRecording(new UploadChange.Refuse(name, streamId, text)));
-    }
   }
 
   static long getWallClockMs(OriginReplica replica) {

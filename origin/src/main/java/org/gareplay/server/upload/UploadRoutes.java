@@ -27,6 +27,7 @@ import org.gareplay.server.ingest.EncoderFailedException;
 import org.gareplay.server.ingest.InvalidVideoException;
 import org.gareplay.server.ingest.ProcessFailedException;
 import org.gareplay.server.ingest.ProcessPriority;
+import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.message.Names;
@@ -37,6 +38,7 @@ import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.Upload;
 import org.gareplay.server.origin.entry.UploadChange;
+import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.NodeRunner;
@@ -53,6 +55,7 @@ public final class UploadRoutes implements AutoCloseable {
 
   private final OriginReplica replica;
   private final UploadAdmission admission;
+  private final PieceReceiver receiver = new PieceReceiver(Runtime.getRuntime().maxMemory());
   private final PieceCommitter committer;
   private final UploadScheduler scheduler;
   private final CheckWaiters waiters;
@@ -72,7 +75,7 @@ public final class UploadRoutes implements AutoCloseable {
 
   public void addRoutes(ApiRouter router) {
     router.addTransferRoute("POST uploads", this::handleUpload);
-    new TransferRoutes(replica, admission, committer).addRoutes(router);
+    new TransferRoutes(replica, admission, receiver, committer).addRoutes(router);
   }
 
   private void handleUpload(Context context) throws IOException, InterruptedException {
@@ -82,13 +85,16 @@ public final class UploadRoutes implements AutoCloseable {
     Requests.checkBodySize(context.req().getContentLengthLong(), UploadNormaliser.MAX_UPLOAD_BYTES);
     if (operator) {
       UploadAdmission.checkHeapSize();
+      if (!ApiRouter.isAdmin(context)) {
+        SandboxPolicy.checkFanVideo();
+      }
       receiveFile(context, file -> publishFile(context, name, title, file));
       ClipRoutes.sendClip(replica, context.status(HttpStatus.CREATED), name);
       return;
     }
     admitFan(context);
     try {
-      admission.admitUpload(context);
+      admission.admitUpload(context, Math.max(0, context.req().getContentLengthLong()));
       receiveFile(context, file -> storeFile(context, name, title, file));
     } finally {
       releaseFan(ApiRouter.getPhoneId(context));
@@ -196,6 +202,15 @@ public final class UploadRoutes implements AutoCloseable {
     }
   }
 
+  /** Waits for the pieces in flight, which hold no permit of the router, until the deadline. */
+  public void drainPieces(long deadlineNs) {
+    try {
+      receiver.awaitIdle(deadlineNs);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   @Override
   public void close() {
     waiters.close();
@@ -217,7 +232,7 @@ public final class UploadRoutes implements AutoCloseable {
           throw new RequestTimeoutResponse(
               "the upload took longer than " + RECEIVE_TIMEOUT.toMinutes() + " minutes");
         }
-        SegmentFiles.checkFreeSpace(fileStore, "an upload", SegmentFiles.MIN_FREE_BYTES);
+        SegmentFiles.checkFreeSpace(fileStore, "an upload", FanUpload.MIN_FREE_BYTES);
         output.write(buffer, 0, length);
       }
     } catch (IOException e) {

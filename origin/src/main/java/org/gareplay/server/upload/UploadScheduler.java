@@ -2,49 +2,42 @@ package org.gareplay.server.upload;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.gareplay.server.ingest.ProcessPriority;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
-import org.gareplay.server.origin.entry.UploadChange;
-import org.gareplay.server.origin.entry.UploadChange.Claim;
+import org.gareplay.server.origin.service.UploadDispatcher;
 import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.origin.state.FanUpload.Stage;
-import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginReplica;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Claims the oldest waiting uploads whenever this replica has a free transcoder. The queue is in
- * the log, so all replicas share it, and take over the uploads of one that is lost.
- */
-final class UploadScheduler implements AutoCloseable {
+/** Runs an {@link UploadDispatcher} with this replica's threads, transcoders and disk. */
+final class UploadScheduler implements UploadDispatcher.Host, AutoCloseable {
   static final long POLL_INTERVAL_MS = 50;
 
   private static final Logger logger = LoggerFactory.getLogger(UploadScheduler.class);
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(15);
-
-  /** Exceeds the normaliser's own timeouts. */
-  private static final Duration CLAIM_TIMEOUT = Duration.ofMinutes(6);
-
-  /** After a failure, the other replicas get the first choice. */
-  private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
-
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
 
   private final OriginReplica replica;
-  private final int replicaId;
+  private final FileStore fileStore;
+  private final UploadDispatcher dispatcher;
   private final Semaphore fullTranscoder;
 
   /** A preview keeps about two cores busy. */
@@ -55,137 +48,99 @@ final class UploadScheduler implements AutoCloseable {
                   (Runtime.getRuntime().availableProcessors() + 1) / 2,
                   Runtime.getRuntime().maxMemory() / UploadAdmission.HEAP_BYTES_PER_TRANSCODER));
 
-  private final Set<Integer> runningStreamIds = ConcurrentHashMap.newKeySet();
-  private final ScheduledExecutorService dispatcher =
+  /** The disk space of the current jobs. */
+  private final AtomicLong reservedBytes = new AtomicLong();
+
+  private final ScheduledExecutorService dispatcherThread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("upload-queue", true));
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("upload-job", true));
+  private List<FanUpload> latestQueue = List.of();
+  private String loggedError = "";
 
   /** {@code fullTranscoder} limits the transcoders of approved uploads. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its own failures.
-  UploadScheduler(OriginReplica replica, Semaphore fullTranscoder) {
+  UploadScheduler(OriginReplica replica, Semaphore fullTranscoder) throws IOException {
     this.replica = replica;
     this.fullTranscoder = fullTranscoder;
-    replicaId = replica.getOptions().replicaId();
-    dispatcher.scheduleWithFixedDelay(
+    fileStore = Files.getFileStore(replica.getOptions().getTemporaryDirectory());
+    dispatcher = new UploadDispatcher(replica.getOptions().replicaId(), this);
+    dispatcherThread.scheduleWithFixedDelay(
         this::dispatchJobs, 0, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   private void dispatchJobs() {
     try {
-      // Read first: a job that ends after the next query must not seem abandoned.
-      Set<Integer> running = Set.copyOf(runningStreamIds);
-      List<FanUpload> uploads = replica.queryMatch(match -> match.getUploads().listUploads());
-      if (uploads.stream().allMatch(upload -> upload.stage() == Stage.PENDING)) {
-        return;
+      dispatcher.dispatchJobs(this::readQueue, replica.getMatchTimeMs());
+    } catch (CommandException unavailable) {
+      logger.debug("cannot take an upload now: {}", unavailable.getMessage());
+    } catch (RuntimeException e) {
+      if (!e.toString().equals(loggedError)) {
+        loggedError = e.toString();
+        logger.atWarn().addKeyValue("reason", loggedError).log("cannot take an upload");
       }
-      long nowMs = replica.getMatchTimeMs();
-      ReplicaStatus status = replica.getStatus().replica();
-      for (FanUpload upload : uploads) {
-        long ageMs = nowMs - upload.changedAtMs();
-        if (upload.needsTranscoder() && isClaimable(upload.claim(), ageMs, running, status)) {
-          tryToStartJob(upload);
-        } else if (upload.stage() == Stage.RECEIVING
-            && ageMs > TRANSFER_TIMEOUT.toMillis()
-            && status.role() == ReplicaStatus.Role.LEADER) {
-          String reason = "no piece arrived for " + TRANSFER_TIMEOUT.toMinutes() + " minutes";
-          commitChange(new UploadChange.Refuse(upload.getName(), 0, reason));
-        }
-      }
-    } catch (IOException | RuntimeException e) {
-      logger.debug("cannot take an upload now: {}", e.toString());
     }
   }
 
-  private boolean isClaimable(Claim claim, long ageMs, Set<Integer> running, ReplicaStatus status) {
-    return claim.replicaId() == replicaId
-        ? !running.contains(claim.streamId())
-        : !status.reachablePeerIds().contains(claim.replicaId())
-            || ageMs > CLAIM_TIMEOUT.toMillis();
+  private List<FanUpload> readQueue() {
+    latestQueue = replica.queryMatch(match -> match.getUploads().listUploads());
+    return latestQueue;
   }
 
-  private void tryToStartJob(FanUpload upload) throws IOException {
-    boolean approved = upload.stage() == Stage.TRANSCODING;
-    Semaphore transcoder = approved ? fullTranscoder : previewTranscoders;
-    if (transcoder.hasQueuedThreads() || !transcoder.tryAcquire()) {
-      return;
+  @Override
+  public UploadDispatcher.@Nullable Job reserveJob(FanUpload upload) {
+    Semaphore transcoder =
+        upload.stage() == Stage.TRANSCODING ? fullTranscoder : previewTranscoders;
+    if (transcoder.hasQueuedThreads() || transcoder.availablePermits() == 0) {
+      return null;
     }
-    boolean started = false;
+    long jobBytes = upload.getJobBytes();
     try {
+      if (fileStore.getUsableSpace() - reservedBytes.get() < jobBytes + FanUpload.MIN_FREE_BYTES) {
+        return null;
+      }
       UploadAdmission.checkHeapSize();
       SandboxPolicy.checkFanVideo();
-      int streamId = replica.drawStreamId();
-      if (commitChange(
-          new Claim(upload.getName(), upload.claim().streamId(), replicaId, streamId))) {
-        runningStreamIds.add(streamId);
-        ProcessPriority priority = approved ? ProcessPriority.LOW : ProcessPriority.LOWEST;
-        workers.execute(() -> runJob(upload, streamId, priority, transcoder));
-        started = true;
-      }
-    } finally {
-      if (!started) {
-        transcoder.release();
-      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-  }
-
-  private void runJob(
-      FanUpload upload, int streamId, ProcessPriority priority, Semaphore transcoder) {
-    try {
-      priority.applyToCurrentThread();
-      new UploadJob(replica, upload, streamId).runJob();
-    } catch (IOException | RuntimeException e) {
-      if (!isConflict(e) && !workers.isShutdown()) {
-        logger
-            .atWarn()
-            .addKeyValue("upload", upload.getName())
-            .addKeyValue("reason", e.toString())
-            .log("cannot transcode an upload now");
-        releaseClaim(upload.getName(), streamId);
-      }
-    } catch (InterruptedException shutdown) {
-      Thread.currentThread().interrupt();
-    } finally {
-      runningStreamIds.remove(streamId);
-      transcoder.release();
+    int streamId = replica.drawStreamId();
+    if (!transcoder.tryAcquire()) {
+      return null;
     }
+    reservedBytes.addAndGet(jobBytes);
+    return new UploadJob(
+        replica,
+        streamId,
+        workers,
+        () -> {
+          reservedBytes.addAndGet(-jobBytes);
+          transcoder.release();
+        });
   }
 
-  private void releaseClaim(String name, int streamId) {
-    try {
-      commitChange(new Claim(name, streamId, Claim.NO_REPLICA, 0));
-      Thread.sleep(FAILURE_DELAY.toMillis());
-    } catch (CommandException unavailable) {
-      logger.debug("cannot release upload {}: {}", name, unavailable.getMessage());
-    } catch (InterruptedException shutdown) {
-      Thread.currentThread().interrupt();
-    }
+  @Override
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
+    return replica.submitCommand(command);
   }
 
-  /** Returns false if the upload has changed meanwhile. */
-  private boolean commitChange(UploadChange change) {
-    try {
-      replica.executeCommand(new Command.ChangeRecording(change));
-      return true;
-    } catch (CommandException e) {
-      if (isConflict(e)) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
-  private static boolean isConflict(Exception error) {
-    return error instanceof CommandException refusal
-        && refusal.toResult().status() == CommandResult.Status.CONFLICT;
-  }
-
-  /** The other replicas, or the next start, take over the jobs that do not end soon. */
+  /** The leader releases the claims that this replica cannot release in time. */
   @Override
   public void close() {
-    dispatcher.shutdownNow();
-    workers.shutdownNow();
+    if (dispatcherThread.isShutdown()) {
+      return;
+    }
+    CompletableFuture<Void> released =
+        CompletableFuture.supplyAsync(() -> dispatcher.stopJobs(latestQueue), dispatcherThread)
+            .thenCompose(releases -> releases);
+    dispatcherThread.shutdown();
     try {
+      try {
+        released.get(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (ExecutionException | TimeoutException e) {
+        logger.debug("cannot release the uploads: {}", e.toString());
+      }
+      workers.shutdownNow();
       var unused = workers.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -286,6 +286,15 @@ paths:
         "200": {$ref: "#/components/responses/Clip"}
         "202": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/reject:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      x-role: moderator
+      operationId: rejectClip
+      summary: Withdraw a submission that nobody has approved, or get 409. An upload is deleted.
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/clips/{name}/withdraw:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -803,6 +812,7 @@ components:
         approved: {type: boolean, description: It was published at some time.}
         hidden: {type: boolean, description: Fans cannot see it while its stream is stopped.}
         transcoding: {type: boolean, description: Present while an approved upload is still pending.}
+        transcoding_error: {type: string, description: Why the latest attempt to transcode an approved upload failed. Only for operators.}
         end_reason: {type: string, description: Why a feed has ended.}
         in_ms: {type: integer, description: The in point within the preview.}
         out_ms: {type: integer}
@@ -849,6 +859,7 @@ components:
         malformed_message_count: {type: integer, format: int64}
         clock_skew_ms: {type: integer, format: int64}
         streams_on_backup: {type: array, items: {type: string}, description: Only the leader lists them.}
+        upload_problems: {type: array, items: {type: string}, description: The fans' uploads that make no progress.}
         ingest:
           type: object
           properties:

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +77,35 @@ class FanUploadTest {
     assertThat(origins.requestJson(1, fan, "GET clips", "").path("clips")).isEmpty();
     assertThat(requestPreview(name, 0)).isEqualTo(404);
     assertThat(listBlobFiles(2)).isEmpty();
+    assertThat(startTransfer(1, fan, VIDEO.length).path("state").asText()).isEqualTo("deleted");
+    assertThat(sendStart(1, fan, VIDEO.length + 1).statusCode()).isEqualTo(409);
+  }
+
+  @Test
+  void shouldStoreAPieceThatIsInFlightWhenTheReplicaStops() throws Exception {
+    try (Socket socket = openPiece(fan)) {
+      Thread stopper = new Thread(origins.servers[0]::close);
+      stopper.start();
+      waitUntil(() -> stopper.getState() == Thread.State.TIMED_WAITING);
+
+      socket.getOutputStream().write(VIDEO, 1000, PIECE_BYTES - 1000);
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString().endsWith("200");
+      stopper.join();
+    }
+  }
+
+  /** Starts a transfer on replica 0, and sends 1,000 bytes of its first piece. */
+  private Socket openPiece(String ticket) throws Exception {
+    String request =
+        "POST /api/v1/uploads/%s/data?offset=0 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
+            .formatted(
+                startTransfer(0, ticket, VIDEO.length).path("name").asText(), ticket, PIECE_BYTES);
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    assertThat(socket.getInputStream().readNBytes(25)).asString().startsWith("HTTP/1.1 100");
+    socket.getOutputStream().write(VIDEO, 0, 1000);
+    return socket;
   }
 
   @Test
@@ -102,7 +132,7 @@ class FanUploadTest {
   }
 
   @Test
-  void shouldPublishThePreviewIfEveryCopyOfTheFileIsDamaged() throws Exception {
+  void shouldNotPublishThePreviewIfEveryCopyOfTheFileIsDamaged() throws Exception {
     String name =
         parseSuccess(origins.sendRequest(0, fan, "POST uploads", VIDEO)).path("name").asText();
     for (int id = 0; id < 3; id++) {
@@ -116,9 +146,13 @@ class FanUploadTest {
       }
     }
 
-    assertThat(approveUpload(name).path("duration_ms").asInt()).isEqualTo(4000);
+    origins.servers[0].getReplica().executeCommand(new Command.ModerateClip(name, true));
+
+    waitUntil(() -> origins.requestAsOperator(0, "GET clips/" + name).has("transcoding_error"));
+    JsonNode clip = origins.requestAsOperator(0, "GET clips/" + name);
+    assertThat(clip.path("transcoding_error").asText()).contains("damaged");
+    assertThat(clip.path("state").asText()).isEqualTo("pending");
     assertThat(requestPreview(name, 0)).isEqualTo(200);
-    assertThat(requestPreview(name, 1)).isEqualTo(404);
   }
 
   /** There are more of them than the threads that fans' requests may use. */
@@ -127,19 +161,7 @@ class FanUploadTest {
     List<Socket> sockets = new ArrayList<>();
     try {
       for (int phoneId = 0; phoneId < 150; phoneId++) {
-        String ticket = origins.issueTicket(phoneId);
-        String request =
-            "POST /api/v1/uploads/%s/data?offset=0 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
-                .formatted(
-                    startTransfer(0, ticket, VIDEO.length).path("name").asText(),
-                    ticket,
-                    PIECE_BYTES);
-        Socket socket =
-            new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort());
-        sockets.add(socket);
-        socket.getOutputStream().write(request.getBytes(UTF_8));
-        assertThat(socket.getInputStream().readNBytes(25)).asString().startsWith("HTTP/1.1 100");
-        socket.getOutputStream().write(VIDEO, 0, 1000);
+        sockets.add(openPiece(origins.issueTicket(phoneId)));
       }
       sockets.get(0).shutdownOutput();
       assertThat(sockets.get(0).getInputStream().readNBytes(12)).asString().endsWith("400");

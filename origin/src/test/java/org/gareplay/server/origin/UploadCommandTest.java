@@ -73,8 +73,11 @@ class UploadCommandTest {
     executeCommand(stale.get(0));
 
     assertThat(changeUpload(new UploadChange.Claim(NAME, 0, 1, 12))).isEqualTo(Status.CONFLICT);
-    assertThat(changeUpload(new UploadChange.Claim(NAME, 11, 1, 12))).isEqualTo(Status.OK);
+    changeUpload(new UploadChange.Release(NAME, 11, false, false, "killed"));
+    cluster.advanceMs(1100);
+    assertThat(changeUpload(new UploadChange.Claim(NAME, 0, 1, 12))).isEqualTo(Status.OK);
 
+    assertThat(executeCommand(stale.get(0))).isEqualTo(Status.CONFLICT);
     assertThat(executeCommand(stale.get(1))).isEqualTo(Status.CONFLICT);
     assertThat(changeUpload(new UploadChange.Refuse(NAME, 11, "bad"))).isEqualTo(Status.CONFLICT);
     assertThat(changeUpload(new UploadChange.Refuse(NAME, 0, "idle"))).isEqualTo(Status.CONFLICT);
@@ -130,7 +133,7 @@ class UploadCommandTest {
 
     storeOneByteUpload();
     assertThat(changeUpload(new UploadChange.Start("other", PHONE_ID, "", 1)))
-        .isEqualTo(Status.CONFLICT);
+        .isEqualTo(Status.LIMIT_REACHED);
     assertFileCount(1);
   }
 
@@ -176,7 +179,7 @@ class UploadCommandTest {
     CaptureChunk segment = new CaptureChunk(Layers.createChunk(new byte[5000], 1000, 2000, true));
     List<Command> commands = new ArrayList<>();
     new Upload(NAME, "Goal", PHONE_ID, state, StreamFormat.BASIC, List.of(segment))
-        .createCommands(streamId, 0)
+        .createClaimedCommands(streamId, 0)
         .forEachRemaining(commands::add);
     return commands;
   }

@@ -41,7 +41,8 @@ public sealed interface Command {
               SegmentId.readFrom(in),
               in.readBoolean(),
               StreamFormats.readFormat(in),
-              in.readList(StoreSegments.MAX_SEGMENT_COUNT, OriginMessage::readChunk));
+              in.readList(StoreSegments.MAX_SEGMENT_COUNT, OriginMessage::readChunk),
+              in.readString());
       case 4 -> new AddClip(Clip.readFrom(in));
       case 5 -> new ModerateClip(in.readString(), in.readBoolean());
       case 6 ->
@@ -61,6 +62,7 @@ public sealed interface Command {
       case 17 -> new EndFeed(in.readString(), Clip.Feed.readFrom(in));
       case 25 -> new ChangeRecording(RecordingChange.readFrom(in), in.readInt8(), in.readBlob());
       case 26 -> new DeleteUpload(in.readString(), in.readInt32());
+      case 27 -> new RejectClip(in.readString());
       case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
@@ -359,11 +361,25 @@ public sealed interface Command {
     }
   }
 
-  /** Stores consecutive segments of an upload. {@code last} is whether they end it. */
+  /**
+   * Stores consecutive segments of an upload. {@code last} is whether they end it.
+   *
+   * @param claimedName the fan's upload whose claim must have this stream id, or {@link #UNCLAIMED}
+   */
   record StoreSegments(
-      SegmentId first, boolean last, StreamFormat format, List<CaptureChunk> chunks)
+      SegmentId first,
+      boolean last,
+      StreamFormat format,
+      List<CaptureChunk> chunks,
+      String claimedName)
       implements Command {
     public static final int MAX_SEGMENT_COUNT = 32;
+    public static final String UNCLAIMED = "";
+
+    public StoreSegments(
+        SegmentId first, boolean last, StreamFormat format, List<CaptureChunk> chunks) {
+      this(first, last, format, chunks, UNCLAIMED);
+    }
 
     public StoreSegments {
       if (chunks.isEmpty() || !chunks.stream().allMatch(CaptureChunk::isEndOfSegment)) {
@@ -380,6 +396,7 @@ public sealed interface Command {
     public void writeTo(WireWriter writer) {
       first.writeTo(writer.writeInt8(3)).writeBoolean(last);
       StreamFormats.writeFormat(writer, format).writeList(chunks, OriginMessage::writeChunk);
+      writer.writeString(claimedName);
     }
   }
 
@@ -400,6 +417,18 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(5).writeString(name).writeBoolean(approved);
+    }
+  }
+
+  /** Withdraws an item, unless it has been approved. */
+  record RejectClip(String name) implements ClipCommand {
+    public RejectClip {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(27).writeString(name);
     }
   }
 

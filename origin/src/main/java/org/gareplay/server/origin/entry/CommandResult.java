@@ -26,6 +26,7 @@ public record CommandResult(Status status, String message, List<Revocation> revo
     NOT_FOUND,
     CONFLICT,
     DISK_FULL,
+    LIMIT_REACHED,
     UNAVAILABLE
   }
 

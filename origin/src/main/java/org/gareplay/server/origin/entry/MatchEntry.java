@@ -28,7 +28,7 @@ public record MatchEntry(
   public static final int MAX_PEAK_COUNT = 128;
 
   /** Follows the first eight bytes, where version 1 has a boolean. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /** The offset in entries before version 4. It maps every wall-clock time into the past. */
   public static final long UNKNOWN_WALL_OFFSET_MS = Long.MAX_VALUE / 2;

@@ -39,6 +39,15 @@ public record Upload(
 
   /** Reads each element of {@link #segments} only when the iterator reaches its command. */
   public Iterator<Command> createCommands(int streamId, long createdAtMs) {
+    return createCommands(streamId, createdAtMs, Command.StoreSegments.UNCLAIMED);
+  }
+
+  /** Like {@link #createCommands(int, long)}, for the claim of a fan's upload. */
+  public Iterator<Command> createClaimedCommands(int streamId, long createdAtMs) {
+    return createCommands(streamId, createdAtMs, name);
+  }
+
+  private Iterator<Command> createCommands(int streamId, long createdAtMs, String claimedName) {
     int count = segments.size();
     int durationMs = segments.stream().mapToInt(CaptureChunk::getDurationMs).sum();
     Clip.Content content =
@@ -61,7 +70,7 @@ public record Upload(
         SegmentId first = new SegmentId(streamId, nextNumber);
         List<CaptureChunk> batch = readBatch(nextNumber);
         nextNumber += batch.size();
-        return new Command.StoreSegments(first, nextNumber == count, format, batch);
+        return new Command.StoreSegments(first, nextNumber == count, format, batch, claimedName);
       }
     };
   }

@@ -16,8 +16,18 @@ public sealed interface UploadChange extends RecordingChange {
       case 8 -> new Refuse(clipName, in.readInt32(), in.readString());
       case 9 -> new Approve(clipName);
       case 10 -> new Delete(clipName);
+      case 20 ->
+          new Release(
+              clipName, in.readInt32(), in.readBoolean(), in.readBoolean(), in.readString());
+      case 21 -> new DiscardSegments(in.readInt32());
       default -> throw new UnknownTypeException("recording change", typeCode);
     };
+  }
+
+  /** A string of the log has at most 255 bytes. */
+  private static String shortenReason(String reason) {
+    String text = reason.replaceAll("[^ -~]", "?");
+    return text.substring(0, Math.min(text.length(), 255));
   }
 
   /** Opens a transfer, which replaces the ticket's incomplete or refused one. */
@@ -37,8 +47,8 @@ public sealed interface UploadChange extends RecordingChange {
   /**
    * Gives the upload's transcoding to one replica, which stores its segments as {@code streamId}.
    *
-   * @param previousStreamId of the claim that this one replaces, or 0
-   * @param replicaId {@link #NO_REPLICA} to leave it to any replica
+   * @param previousStreamId 0, or up to entry version 5 that of the claim that this one replaces
+   * @param replicaId {@link #NO_REPLICA} for no claim, with which those versions release one
    */
   record Claim(String clipName, int previousStreamId, int replicaId, int streamId)
       implements UploadChange {
@@ -52,11 +62,48 @@ public sealed interface UploadChange extends RecordingChange {
   }
 
   /**
+   * Ends a claim without a result, and deletes its segments. The upload's file stays.
+   *
+   * @param abandoned whether the replica was lost or restarted, which the job may have caused
+   * @param unapproved whether the upload waits for another approval; only the leader sets this
+   */
+  record Release(
+      String clipName, int streamId, boolean abandoned, boolean unapproved, String reason)
+      implements UploadChange {
+    public Release {
+      reason = shortenReason(reason);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(20).writeString(clipName).writeInt32(streamId);
+      writer.writeBoolean(abandoned).writeBoolean(unapproved).writeString(reason);
+    }
+  }
+
+  /** Deletes transcoded segments that belong to no clip and no claim. */
+  record DiscardSegments(int streamId) implements UploadChange {
+    @Override
+    public String clipName() {
+      return "";
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(21).writeString(clipName()).writeInt32(streamId);
+    }
+  }
+
+  /**
    * Deletes the bytes of an upload that does not become a clip.
    *
    * @param streamId of the claim that has found the reason, or 0 for an incomplete transfer
    */
   record Refuse(String clipName, int streamId, String reason) implements UploadChange {
+    public Refuse {
+      reason = shortenReason(reason);
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(8).writeString(clipName).writeInt32(streamId).writeString(reason);

@@ -28,13 +28,14 @@ public final class ChangePlanner {
   private final AccountPlanner accounts;
   private final UploadPlanner uploads;
 
-  public ChangePlanner(MatchState state, MatchTimeService time, StreamPlanner streams) {
+  public ChangePlanner(
+      MatchState state, MatchTimeService time, StreamPlanner streams, UploadPlanner uploads) {
     this.state = state;
     this.time = time;
     this.streams = streams;
     catalogue = state.getCatalogue();
     cuts = new CutPlanner(state, time);
-    uploads = new UploadPlanner(state);
+    this.uploads = uploads;
     moments = new MomentPlanner(state, time);
     accounts = new AccountPlanner(state.getAccess().getAccounts(), time);
   }
@@ -110,6 +111,8 @@ public final class ChangePlanner {
       return moderate.approved()
           ? getOpenClip(moderate.name()).withState(Clip.State.PUBLISHED)
           : catalogue.getClip(moderate.name()).withState(Clip.State.WITHDRAWN);
+    } else if (command instanceof Command.RejectClip reject) {
+      return rejectClip(reject.name());
     } else if (command instanceof Command.SetClipTitle retitle) {
       return getOpenClip(retitle.name()).withTitle(retitle.title());
     } else if (command instanceof Command.SetClipPinned pin) {
@@ -125,12 +128,21 @@ public final class ChangePlanner {
     if (upload == null) {
       catalogue.checkNameIsFree(clip.name());
     }
-    Clip planned = upload == null ? clip : uploads.planResult(upload, clip);
+    Clip planned = upload == null ? clip : uploads.planResult(clip);
     if (!clip.listSegments().stream().allMatch(state::isSaved)) {
       throw new CommandException(
           Status.INVALID, "clip \"" + clip.name() + "\" has unsaved segments");
     }
     return planned;
+  }
+
+  private Clip rejectClip(String name) {
+    Clip clip = catalogue.getClip(name);
+    if (catalogue.wasApproved(name) || state.getUploads().isTranscoding(name)) {
+      throw new CommandException(
+          Status.CONFLICT, "clip \"" + name + "\" has been approved meanwhile");
+    }
+    return clip.withState(Clip.State.WITHDRAWN);
   }
 
   private Clip getOpenClip(String name) {

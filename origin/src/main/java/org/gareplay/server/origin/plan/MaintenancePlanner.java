@@ -9,6 +9,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.SavedSegment;
+import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.state.MatchState;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class MaintenancePlanner {
   private final MatchTimeService time;
   private final StreamPlanner streams;
   private final ChangePlanner changes;
+  private final UploadPlanner uploads;
   private final Predicate<String> hasPublisher;
   private final Map<Integer, Long> publisherSeenAtMsByStreamId = new HashMap<>();
   private boolean catalogueChecked;
@@ -44,16 +46,19 @@ public final class MaintenancePlanner {
       MatchTimeService time,
       StreamPlanner streams,
       ChangePlanner changes,
+      UploadPlanner uploads,
       Predicate<String> hasPublisher) {
     this.state = state;
     this.time = time;
     this.streams = streams;
     this.changes = changes;
+    this.uploads = uploads;
     this.hasPublisher = hasPublisher;
   }
 
   public void onLeadershipChanged() {
     publisherSeenAtMsByStreamId.clear();
+    uploads.onLeadershipChanged();
     onStateChanged();
   }
 
@@ -84,7 +89,10 @@ public final class MaintenancePlanner {
         }
       }
     }
-    return null;
+    UploadChange timeout = uploads.pollChange();
+    return timeout == null
+        ? null
+        : new Change(requestIds.getAsLong(), null, null).withRecording(timeout);
   }
 
   private @Nullable SignedRecord updateStream(Directory.Entry stream) {

@@ -18,10 +18,10 @@ public final class RecordingPlanner {
   private final Recordings recordings;
   private final UploadPlanner uploads;
 
-  public RecordingPlanner(MatchState state) {
+  public RecordingPlanner(MatchState state, UploadPlanner uploads) {
     this.state = state;
     recordings = state.getRecordings();
-    uploads = new UploadPlanner(state);
+    this.uploads = uploads;
   }
 
   /**
@@ -51,6 +51,7 @@ public final class RecordingPlanner {
       throw new CommandException(Status.CONFLICT, "feed \"" + name + "\" has another host");
     }
     if (change instanceof AddPiece piece) {
+      uploads.onPieceReceived(name);
       if (recordings.isFinished(name, piece.recordingId())
           || (fromHost && recordings.isSealed(name, piece.recordingId()))) {
         throw new CommandException(

@@ -1,46 +1,71 @@
 package org.gareplay.server.origin.plan;
 
 import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.UploadChange;
+import org.gareplay.server.origin.replica.MatchTimeService;
+import org.gareplay.server.origin.replica.Replica;
 import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.origin.state.FanUpload.Stage;
 import org.gareplay.server.origin.state.FanUploads;
 import org.gareplay.server.origin.state.MatchState;
+import org.gareplay.server.origin.state.UploadLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Validates the steps of fans' uploads. Each method throws a {@link CommandException} to refuse.
+ * Decides the steps of fans' uploads on the leader. Each method throws a {@link CommandException}
+ * to refuse.
  */
-final class UploadPlanner {
-  private final MatchState state;
-  private final FanUploads uploads;
+public final class UploadPlanner {
+  /** An approved upload that has failed this often waits for another approval. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
-  UploadPlanner(MatchState state) {
-    this.state = state;
+  private final Replica replica;
+  private final MatchState state;
+  private final MatchTimeService time;
+  private final FanUploads uploads;
+  private final UploadTimeouts timeouts;
+
+  public UploadPlanner(Replica replica, MatchTimeService time) {
+    this.replica = replica;
+    this.time = time;
+    state = replica.state();
     uploads = state.getUploads();
+    timeouts = new UploadTimeouts(replica, time);
+  }
+
+  void onLeadershipChanged() {
+    timeouts.onLeadershipChanged();
+  }
+
+  /** Returns the next change that time causes, or null. */
+  @Nullable UploadChange pollChange() {
+    UploadChange change = timeouts.pollChange();
+    return change instanceof UploadChange.Release ? planChange(change) : change;
   }
 
   /** Returns null if {@code change} has no effect. */
   @Nullable UploadChange planChange(UploadChange change) {
+    UploadChange planned;
     if (change instanceof UploadChange.Start start) {
-      return planStart(start);
-    }
-    FanUpload upload = uploads.findUpload(change.clipName());
-    boolean current =
-        upload != null
-            && ((change instanceof UploadChange.Claim claim
-                    && upload.needsTranscoder()
-                    && upload.claim().streamId() == claim.previousStreamId())
-                || (change instanceof UploadChange.Refuse refuse
-                    && upload.stage() == (refuse.streamId() == 0 ? Stage.RECEIVING : Stage.CHECKING)
-                    && upload.claim().streamId() == refuse.streamId()));
-    if (!current) {
+      planned = planStart(start);
+    } else if (change instanceof UploadChange.Claim claim) {
+      planned = planClaim(claim);
+    } else if (change instanceof UploadChange.Release release) {
+      planned = planRelease(release);
+    } else if (change instanceof UploadChange.Refuse refuse
+        && getClaimedUpload(refuse.clipName(), refuse.streamId()).stage() == Stage.CHECKING) {
+      planned = refuse;
+    } else {
       throw createChangedError(change.clipName());
     }
-    return change;
+    if (planned != null) {
+      timeouts.markUploadActive(change.clipName());
+    }
+    return planned;
   }
 
   private @Nullable UploadChange planStart(UploadChange.Start start) {
@@ -48,11 +73,55 @@ final class UploadPlanner {
         || state.getCatalogue().findClip(start.clipName()) != null) {
       return null;
     }
-    FanUpload latest = uploads.findLatestUpload(start.phoneId());
-    if (latest != null && latest.stage() == Stage.CHECKING) {
-      throw new CommandException(Status.CONFLICT, "the ticket's previous upload is being checked");
-    }
+    UploadLimits.findStartRefusal(state, start.phoneId(), start.sizeBytes(), time.getNowMs())
+        .ifPresent(UploadPlanner::throwRefusal);
     return start;
+  }
+
+  private UploadChange planClaim(UploadChange.Claim claim) {
+    FanUpload upload = uploads.findUpload(claim.clipName());
+    if (upload == null
+        || !upload.needsTranscoder()
+        || upload.isClaimed()
+        || claim.previousStreamId() != 0
+        || timeouts.getIdleMs(claim.clipName()) < upload.getRetryDelayMs()) {
+      throw createChangedError(claim.clipName());
+    }
+    return claim;
+  }
+
+  private UploadChange planRelease(UploadChange.Release release) {
+    FanUpload upload = getClaimedUpload(release.clipName(), release.streamId());
+    return new UploadChange.Release(
+        release.clipName(),
+        release.streamId(),
+        release.abandoned(),
+        upload.stage() == Stage.TRANSCODING && upload.attemptCount() >= MAX_ATTEMPT_COUNT,
+        release.reason());
+  }
+
+  private FanUpload getClaimedUpload(String name, int streamId) {
+    FanUpload upload = uploads.findUpload(name);
+    if (upload == null || !upload.isClaimed() || upload.claim().streamId() != streamId) {
+      throw createChangedError(name);
+    }
+    return upload;
+  }
+
+  /** A transcoder's segments count only under its current claim. */
+  public void checkSegments(Command.StoreSegments command) {
+    if (!command.claimedName().equals(Command.StoreSegments.UNCLAIMED)) {
+      getClaimedUpload(command.claimedName(), command.first().streamId());
+    }
+    timeouts.markStreamActive(command.first().streamId());
+  }
+
+  /** Any piece shows that the fan still sends, also an empty, repeated or refused one. */
+  void onPieceReceived(String name) {
+    FanUpload upload = uploads.findUpload(name);
+    if (upload != null && upload.stage() == Stage.RECEIVING) {
+      timeouts.markUploadActive(name);
+    }
   }
 
   /** Accepts any piece of a feed. {@code piece} has only the bytes that the log lacks. */
@@ -73,20 +142,41 @@ final class UploadPlanner {
           "a piece must add at least %d bytes, unless it is the last"
               .formatted(AddPiece.MIN_UPLOAD_BYTES));
     }
+    UploadLimits.findPieceRefusal(state, upload).ifPresent(UploadPlanner::throwRefusal);
+    if (upload.storedBytes() == 0) {
+      checkDiskSpace(upload);
+    }
+  }
+
+  /** The transfers must not share the last free space so that none can be completed and checked. */
+  private void checkDiskSpace(FanUpload upload) {
+    long requiredBytes =
+        UploadLimits.sumAwaitedBytes(state)
+            + upload.start().sizeBytes()
+            + upload.getJobBytes()
+            + FanUpload.MIN_FREE_BYTES;
+    if (replica.log().getStatus().freeBytes() < requiredBytes) {
+      throw new CommandException(
+          Status.DISK_FULL, "disk full: the upload needs " + (requiredBytes >> 20) + " MiB free");
+    }
+  }
+
+  private static void throwRefusal(UploadLimits.Refusal refusal) {
+    throw new CommandException(Status.LIMIT_REACHED, refusal.message());
   }
 
   /** Returns the clip that has the segments of {@code result}, which a claim has stored. */
-  Clip planResult(FanUpload upload, Clip result) {
+  Clip planResult(Clip result) {
+    FanUpload upload = getClaimedUpload(result.name(), result.content().streamId());
     Clip pending = state.getCatalogue().findClip(result.name());
-    int streamId = result.content().streamId();
-    boolean claimed = upload.claim().streamId() == streamId;
-    if (upload.stage() == Stage.CHECKING && pending == null && claimed) {
+    if (upload.stage() == Stage.CHECKING
+        && pending == null
+        && result.state() == Clip.State.PENDING) {
       return result;
     }
     if (upload.stage() == Stage.TRANSCODING
         && pending != null
-        && result.state() == Clip.State.PUBLISHED
-        && (claimed || pending.content().streamId() == streamId)) {
+        && result.state() == Clip.State.PUBLISHED) {
       return pending.withContent(result.content()).withState(Clip.State.PUBLISHED);
     }
     throw createChangedError(result.name());

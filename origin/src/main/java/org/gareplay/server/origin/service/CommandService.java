@@ -30,6 +30,7 @@ import org.gareplay.server.origin.plan.ChangePlanner;
 import org.gareplay.server.origin.plan.MaintenancePlanner;
 import org.gareplay.server.origin.plan.RecordingPlanner;
 import org.gareplay.server.origin.plan.StreamPlanner;
+import org.gareplay.server.origin.plan.UploadPlanner;
 import org.gareplay.server.origin.replica.EntryWriter;
 import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.replica.OriginConfig;
@@ -65,6 +66,7 @@ public final class CommandService {
   private final AccessPlanner access;
   private final AccountPlanner accounts;
   private final RecordingPlanner recordings;
+  private final UploadPlanner uploads;
   private final CommandSubmitter submitter;
   private final ReplyCache replies = new ReplyCache();
   private final Map<Long, QueuedRequest> requests = new LinkedHashMap<>();
@@ -87,10 +89,11 @@ public final class CommandService {
     this.time = time;
     this.entries = entries;
     streams = new StreamPlanner(replica, time, hasPublisher);
-    planner = new ChangePlanner(state, time, streams);
-    maintenance = new MaintenancePlanner(state, time, streams, planner, hasPublisher);
+    uploads = new UploadPlanner(replica, time);
+    planner = new ChangePlanner(state, time, streams, uploads);
+    maintenance = new MaintenancePlanner(state, time, streams, planner, uploads, hasPublisher);
     access = new AccessPlanner(replica, time);
-    recordings = new RecordingPlanner(state);
+    recordings = new RecordingPlanner(state, uploads);
     accounts = new AccountPlanner(state.getAccess().getAccounts(), time);
     int replicaId = config.replicaId();
     submitter =
@@ -331,6 +334,7 @@ public final class CommandService {
 
   /** Proposes one entry per segment. Only the last completes the request. */
   private void storeSegments(long requestId, Command.StoreSegments command) {
+    uploads.checkSegments(command);
     SegmentId first = command.first();
     // An earlier leader may have committed the first segments of this request.
     int storedCount = state.getSegmentCount(first.streamId()) - first.number();

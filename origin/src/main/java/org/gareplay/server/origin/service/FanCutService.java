@@ -93,7 +93,7 @@ public final class FanCutService {
           case NOT_FOUND -> CutResult.Status.NOT_FOUND;
           case CONFLICT -> CutResult.Status.WITHDRAWN;
           case DISK_FULL -> CutResult.Status.DISK_FULL;
-          case UNAVAILABLE -> CutResult.Status.UNCONFIRMED;
+          case LIMIT_REACHED, UNAVAILABLE -> CutResult.Status.UNCONFIRMED;
         },
         result.message(),
         result.isOk() ? state.getCatalogue().getLastSequence() : 0);

@@ -2,9 +2,11 @@ package org.gareplay.server.origin.state;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.RecordingChange;
@@ -28,16 +30,28 @@ public final class FanUploads {
   /** At most one for each ticket. */
   private final Map<String, FanUpload> refusedByName = new HashMap<>();
 
+  /** Also of the uploads that are published or deleted, but not of replaced ones. */
+  private final Map<String, UploadChange.Start> startsByName = new HashMap<>();
+
+  /** The streams with transcoded segments that no clip has. */
+  private final Set<Integer> unlistedStreamIds = new LinkedHashSet<>();
+
   private final Map<Integer, String> latestNamesByPhoneId = new HashMap<>();
   private final Map<Integer, Long> quotaFullAtMsByPhoneId = new HashMap<>();
 
   /** {@code streamDeleter} deletes any segments of a stream id. */
   FanUploads(Recordings recordings, IntConsumer streamDeleter) {
     this.recordings = recordings;
-    this.streamDeleter = streamDeleter;
+    this.streamDeleter = streamDeleter.andThen(unlistedStreamIds::remove);
+  }
+
+  /** Notes a segment of a stream that is not public. */
+  void applyPrivateSegment(int streamId) {
+    unlistedStreamIds.add(streamId);
   }
 
   void applyClip(long timeMs, @Nullable Clip previous, Clip clip) {
+    unlistedStreamIds.remove(clip.content().streamId());
     FanUpload upload = uploadsByName.get(clip.name());
     if (upload == null || clip.phoneId() != upload.start().phoneId()) {
       return;
@@ -67,7 +81,9 @@ public final class FanUploads {
       FanUpload replaced = findLatestUpload(start.phoneId());
       if (replaced != null && replaced.stage().compareTo(Stage.PENDING) < 0) {
         removeUpload(replaced.getName());
+        startsByName.remove(replaced.getName());
       }
+      startsByName.put(name, start);
       latestNamesByPhoneId.put(start.phoneId(), name);
       recordings.openClip(logIndex, name);
       putUpload(FanUpload.createUnclaimed(start, Stage.RECEIVING, 0, timeMs, ""));
@@ -80,6 +96,11 @@ public final class FanUploads {
     } else if (change instanceof UploadChange.Claim claim) {
       streamDeleter.accept(claim.previousStreamId());
       putUpload(Objects.requireNonNull(upload).withClaim(claim, timeMs));
+    } else if (change instanceof UploadChange.Release release) {
+      streamDeleter.accept(release.streamId());
+      putUpload(Objects.requireNonNull(upload).withRelease(release, timeMs));
+    } else if (change instanceof UploadChange.DiscardSegments discard) {
+      streamDeleter.accept(discard.streamId());
     } else if (change instanceof UploadChange.Approve) {
       putUpload(Objects.requireNonNull(upload).withStage(Stage.TRANSCODING, timeMs));
     } else if (change instanceof UploadChange.Refuse refuse) {
@@ -108,6 +129,17 @@ public final class FanUploads {
     return uploadsByName.getOrDefault(name, refusedByName.get(name));
   }
 
+  public UploadChange.@Nullable Start findStart(String name) {
+    return startsByName.get(name);
+  }
+
+  /** Returns the streams whose segments belong to no clip and no claim. */
+  public Set<Integer> listUnownedStreamIds() {
+    Set<Integer> streamIds = new LinkedHashSet<>(unlistedStreamIds);
+    uploadsByName.values().forEach(upload -> streamIds.remove(upload.claim().streamId()));
+    return streamIds;
+  }
+
   public @Nullable FanUpload findLatestUpload(int phoneId) {
     return findUpload(latestNamesByPhoneId.getOrDefault(phoneId, ""));
   }
@@ -120,6 +152,12 @@ public final class FanUploads {
   public boolean isTranscoding(String name) {
     FanUpload upload = uploadsByName.get(name);
     return upload != null && upload.stage() == Stage.TRANSCODING;
+  }
+
+  /** Returns why the latest attempt to transcode an accepted upload failed, or null. */
+  public @Nullable String findError(String name) {
+    FanUpload upload = uploadsByName.get(name);
+    return upload == null || upload.error().isEmpty() ? null : upload.error();
   }
 
   /** Returns how long the ticket must wait before its next upload, or at most 0. */

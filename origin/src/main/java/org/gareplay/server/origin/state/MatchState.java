@@ -197,6 +197,8 @@ public final class MatchState {
     segmentCount++;
     if (segment.live()) {
       unrecordedSegments.add(segment.getId());
+    } else if (!publicStreamIds.contains(segment.streamId())) {
+      uploads.applyPrivateSegment(segment.streamId());
     }
   }
 
