@@ -46,6 +46,7 @@ import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Runs an {@link EdgeNode} on real sockets, with its origin feed and its HTTP endpoint. */
 public final class EdgeServer implements AutoCloseable {
@@ -121,8 +122,8 @@ public final class EdgeServer implements AutoCloseable {
               return options.nodeFactory().apply(config, new SocketHost());
             });
     receipts = dataDirectory == null ? null : new ReceiptWriter(dataDirectory, feed);
-    audience = new AudienceService(feed, dataDirectory);
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
+    audience = new AudienceService(feed, loop, dataDirectory);
     nodeTimer = new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer);
   }
 
@@ -234,18 +235,36 @@ public final class EdgeServer implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the event loop.
   private void startSampling(Options options) {
     int sector = options.edgeId() / options.venue().tower().edgesPerSector();
-    PeakReplicator replicator = new PeakReplicator(options.edgeId(), sector, feed, window);
+    PeakReplicator replicator =
+        new PeakReplicator(
+            options.edgeId(),
+            sector,
+            feed,
+            window,
+            matchUs -> audience.addEarlierRun(clockUs.getAsLong(), matchUs));
     loop.scheduleWithFixedDelay(
         () -> {
           long nowUs = clockUs.getAsLong();
-          EdgeStatus status = feed.getEdgeStatus(nowUs);
-          window.addSample(getMonotonicMs(), status);
-          replicator.exchangePeak(nowUs, status);
-          audience.recordSample(nowUs);
+          runSamplingStep(() -> audience.recordSample(nowUs));
+          runSamplingStep(
+              () -> {
+                EdgeStatus status = feed.getEdgeStatus(nowUs);
+                window.addSample(getMonotonicMs(), status);
+                replicator.exchangePeak(nowUs, status);
+              });
         },
         0,
         StatusWindow.SAMPLE_INTERVAL_MS,
         TimeUnit.MILLISECONDS);
+  }
+
+  /** Netty would cancel the periodic task at its first exception, and log nothing. */
+  private static void runSamplingStep(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(EdgeServer.class).error("sampling failed", e);
+    }
   }
 
   private static long getMonotonicMs() {
@@ -340,6 +359,11 @@ public final class EdgeServer implements AutoCloseable {
     public boolean hasHandshakeBacklog() {
       PhoneServer server = phones;
       return server != null && server.hasHandshakeBacklog();
+    }
+
+    @Override
+    public boolean storesAudience() {
+      return true;
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.server.feed.OriginFeed;
@@ -11,7 +12,7 @@ import org.gareplay.server.message.OriginMessage;
 
 /**
  * Copies the sector's {@link PhonePeak} to every origin replica, and reads it back after a start.
- * Edges store nothing, so their restart would otherwise end the report of lost phones.
+ * An edge does not store it, so its restart would otherwise end the report of lost phones.
  */
 public final class PeakReplicator {
   /** For this many samples with a leader, a new edge requests the peak and overwrites none. */
@@ -21,11 +22,19 @@ public final class PeakReplicator {
   private final int sector;
   private final OriginFeed feed;
   private final StatusWindow window;
+  private final LongConsumer earlierRunListener;
   private long matchId;
   private int requestCount;
   private final List<OriginMessage.SectorPeak> storedPeaks = new ArrayList<>();
 
-  public PeakReplicator(int edgeId, int sector, OriginFeed feed, StatusWindow window) {
+  /** {@code earlierRunListener} receives the last match time of this edge's previous process. */
+  public PeakReplicator(
+      int edgeId,
+      int sector,
+      OriginFeed feed,
+      StatusWindow window,
+      LongConsumer earlierRunListener) {
+    this.earlierRunListener = earlierRunListener;
     this.edgeId = edgeId;
     this.sector = sector;
     this.feed = feed;
@@ -51,6 +60,9 @@ public final class PeakReplicator {
     if (requestCount == REQUEST_SAMPLE_COUNT) {
       requestCount++;
       findNewestPeak(peak -> true).ifPresent(window::addEarlierPeak);
+      storedPeaks.stream()
+          .filter(peak -> peak.edgeId() == edgeId)
+          .forEach(peak -> earlierRunListener.accept(peak.timeUs()));
       // Only the edge that served a few phones knows that they fell silent.
       findNewestPeak(peak -> peak.edgeId() == edgeId)
           .filter(peak -> peak.phoneCount() < PhonePeak.MIN_PHONE_COUNT)

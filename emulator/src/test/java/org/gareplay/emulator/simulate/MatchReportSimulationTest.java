@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 class MatchReportSimulationTest extends SimulationFixture {
   private static final int PHONES_PER_STAND = 5;
   private static final double SEGMENTS_PER_MINUTE = 30;
+  private static final int PAUSE_SEGMENT_COUNT = 10;
   private static final List<String> STANDS = List.of("North", "South");
 
   /** Each stands for an edge's disk, and outlasts its crashes. */
@@ -163,12 +164,16 @@ class MatchReportSimulationTest extends SimulationFixture {
       MatchReport.Group group, List<Played> history, Predicate<Played> belongsToGroup) {
     List<Outcome> outcomes = history.stream().filter(belongsToGroup).map(Played::outcome).toList();
     double watchedCount = outcomes.stream().filter(outcome -> outcome != Outcome.SKIPPED).count();
+    // Each phone has waited for the paused cameras, without outcomes.
+    long waitedCount =
+        PAUSE_SEGMENT_COUNT
+            * history.stream().filter(belongsToGroup).map(Played::phone).distinct().count();
     double wholeCount = outcomes.stream().filter(Outcome::isWhole).count();
     assertThat(group.figures().minutesWatched())
         .as(group.name())
         .isCloseTo(watchedCount / SEGMENTS_PER_MINUTE, withinPercentage(2));
     assertThat(group.figures().motionShare())
         .as(group.name())
-        .isCloseTo(wholeCount / outcomes.size(), withinPercentage(2));
+        .isCloseTo(wholeCount / (outcomes.size() + waitedCount), withinPercentage(2));
   }
 }

@@ -2,6 +2,7 @@ package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.edge.EdgeStatus;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A sector's lost phones must stay reported when its only edge restarts. */
 class SectorPeakTest extends ShortSegmentFixture {
   private StatusWindow window;
+  private final List<Long> earlierRunTimesUs = new ArrayList<>();
   private PeakReplicator replicator;
   private long timedOutCount;
 
@@ -49,6 +51,20 @@ class SectorPeakTest extends ShortSegmentFixture {
     cluster.cutLinks[VirtualCluster.EDGE][followerId] = false;
     restartEdge(0);
     assertThat(sampleSector(6, 0).phoneCount()).isEqualTo(900);
+  }
+
+  @Test
+  void shouldReportAnEarlierRunOnlyToTheEdgeThatHadOne() {
+    long lastRunUs = 1000 * cluster.getMatchTimeMs();
+    restartEdge(1);
+    sampleSector(6, 0);
+    assertThat(earlierRunTimesUs).isEmpty();
+
+    restartEdge(0);
+    sampleSector(6, 0);
+    assertThat(earlierRunTimesUs)
+        .isNotEmpty()
+        .allMatch(timeUs -> Math.abs(timeUs - lastRunUs) < 2_000_000);
   }
 
   @Test
@@ -109,7 +125,8 @@ class SectorPeakTest extends ShortSegmentFixture {
   private void restartEdge(int edgeId) {
     cluster.startNode(VirtualCluster.EDGE);
     window = new StatusWindow();
-    replicator = new PeakReplicator(edgeId, edgeId / 2, cluster.feed, window);
+    replicator =
+        new PeakReplicator(edgeId, edgeId / 2, cluster.feed, window, earlierRunTimesUs::add);
   }
 
   private PhonePeak sampleSector(int durationS, int phoneCount) {

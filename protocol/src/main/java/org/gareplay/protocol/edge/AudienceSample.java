@@ -10,10 +10,13 @@ import java.util.Map;
  *
  * @param viewing by camera name and block
  * @param lateViewing what phones reported late, which {@code viewing} does not include
- * @param unsettledReportIds all counted reports whose confirmation may have been lost
+ * @param unsettledReportIds all recently counted reports whose confirmation is not yet proven
  * @param titles by camera name, and by {@link #REPLAY_PREFIX} and clip name
- * @param stalledCameras the venue's cameras whose next segment is overdue now
+ * @param stalledCameras the venue's cameras whose next segment is overdue now; a stopped one only
+ *     while a phone waits for it
  * @param towerBytes all bytes sent to phones
+ * @param repeatableReportIds counted reports that a phone may repeat; only one sample lists each
+ * @param presence by the interval's start in match time, without late reports
  */
 public record AudienceSample(
     Map<String, Map<Integer, Viewing>> viewing,
@@ -21,7 +24,9 @@ public record AudienceSample(
     List<Long> unsettledReportIds,
     Map<String, String> titles,
     List<String> stalledCameras,
-    long towerBytes) {
+    long towerBytes,
+    List<Long> repeatableReportIds,
+    Map<Long, Presence> presence) {
   /** No stream can have this name. */
   public static final String FAN_CAMERAS = "(fans)";
 
@@ -42,6 +47,24 @@ public record AudienceSample(
           Collections.emptyMap(),
           Collections.emptyList(),
           0);
+
+  public AudienceSample(
+      Map<String, Map<Integer, Viewing>> viewing,
+      List<LateViewing> lateViewing,
+      List<Long> unsettledReportIds,
+      Map<String, String> titles,
+      List<String> stalledCameras,
+      long towerBytes) {
+    this(
+        viewing,
+        lateViewing,
+        unsettledReportIds,
+        titles,
+        stalledCameras,
+        towerBytes,
+        Collections.emptyList(),
+        Collections.emptyMap());
+  }
 
   /**
    * Playback that should have been reported {@code ageMs} before the sample.

@@ -47,6 +47,11 @@ public interface EdgeHost {
     task.run();
   }
 
+  /** Returns whether the driver stores samples, and calls {@link EdgeNode#onAudienceStored}. */
+  default boolean storesAudience() {
+    return false;
+  }
+
   /** Reports that a phone became a head at this edge. */
   default void onHeadAppointed(int phoneId) {}
 

@@ -59,4 +59,7 @@ public interface EdgeNode {
   default AudienceSample takeAudience(long nowUs) {
     return AudienceSample.NONE;
   }
+
+  /** Reports that the samples up to the one of {@code sampledAtUs} are durable. */
+  default void onAudienceStored(long sampledAtUs) {}
 }

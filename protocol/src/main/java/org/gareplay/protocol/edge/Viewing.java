@@ -7,6 +7,7 @@ import java.util.Map;
 /**
  * Playback, summed over phones. Durations are of live video, by outcome.
  *
+ * @param skippedMs includes the time in which phones waited for a stopped or overdue camera
  * @param playedBytes the size of the full and reduced segments
  * @param weightedDelaySum each watched millisecond times its delay in milliseconds
  * @param playCounts the started replays, by their keys in {@link AudienceSample#titles}
@@ -32,6 +33,11 @@ public record Viewing(
         playedBytes + other.playedBytes,
         weightedDelaySum + other.weightedDelaySum,
         sums);
+  }
+
+  public Viewing withSkippedMs(long newSkippedMs) {
+    return new Viewing(
+        fullMs, reducedMs, keyOnlyMs, newSkippedMs, playedBytes, weightedDelaySum, playCounts);
   }
 
   public boolean isEmpty() {

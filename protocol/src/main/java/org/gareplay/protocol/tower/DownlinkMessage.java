@@ -47,6 +47,7 @@ public sealed interface DownlinkMessage {
       case TimeProofDelivery.TYPE_CODE ->
           new TimeProofDelivery(FrameBody.TimeProof.readFrom(reader));
       case LookupResult.TYPE_CODE -> new LookupResult(reader.readInt32(), reader.readInt32());
+      case PlaybackConfirmation.TYPE_CODE -> new PlaybackConfirmation(reader.readInt64());
       case CutReply.TYPE_CODE -> new CutReply(reader.readInt64(), CutResult.readFrom(reader));
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
@@ -60,7 +61,8 @@ public sealed interface DownlinkMessage {
   /**
    * Answers a request that the phone sent at {@code requestSentAtUs}.
    *
-   * @param playbackCounted whether the request had playback reports, and the edge has counted them
+   * @param playbackCounted whether the request's playback reports need no {@link
+   *     PlaybackConfirmation}
    */
   record TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed, boolean playbackCounted)
       implements DownlinkMessage {
@@ -438,6 +440,16 @@ public sealed interface DownlinkMessage {
           .writeInt32(entrySequence)
           .writeInt32(catalogueSequence)
           .toByteArray();
+    }
+  }
+
+  /** The edge has stored the playback reports that the phone sent at {@code requestSentAtUs}. */
+  record PlaybackConfirmation(long requestSentAtUs) implements DownlinkMessage {
+    static final int TYPE_CODE = 72;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(requestSentAtUs).toByteArray();
     }
   }
 

@@ -47,6 +47,7 @@ class LatePlaybackTest {
     network.streamSegments(5);
 
     assertThat(phone.listOutcomes()).contains(Outcome.SKIPPED);
+    endCamera();
     assertEachOutcomeCountedOnce();
   }
 
@@ -101,6 +102,7 @@ class LatePlaybackTest {
     takeSamples();
 
     assertThat(samples.get(0).unsettledReportIds()).hasSizeLessThan(2);
+    assertThat(samples.get(0).repeatableReportIds()).isEmpty();
   }
 
   @Test
@@ -160,14 +162,73 @@ class LatePlaybackTest {
   @Test
   void shouldRepeatNothingThatAnEdgeHasConfirmed() {
     network.streamSegments(20);
+    endCamera();
 
     assertEachOutcomeCountedOnce();
     assertThat(phone.listUplink(UplinkMessage.LatePlayback.class)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldRepeatAReportOnlyIfItsEdgeCrashesBeforeStoringIt(boolean stored) {
+    TestEdge edge = network.edges.get(0);
+    playUnreportedSegment();
+    takeSamples();
+    edge.storingAudience = true;
+    phone.subscribeStream(null);
+    network.runFor(SECOND_US);
+    if (stored) {
+      takeSamples();
+      edge.node.onAudienceStored(network.getNowUs());
+    }
+
+    edge.restartNode();
+    edge.storingAudience = false;
+    network.origin.publishDirectory(false);
+
+    assertEachOutcomeCountedOnce();
+    assertThat(phone.listUplink(UplinkMessage.LatePlayback.class).isEmpty()).isEqualTo(stored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldCountTheWaitForACameraThatIsStoppedOrSilent(boolean stopped) {
+    network.origin.publishDirectory(stopped);
+    network.runFor(38 * SECOND_US);
+    takeSamples();
+    network.origin.publishDirectory(false);
+    network.origin.restartCamera();
+    network.streamSegments(3);
+    phone.subscribeStream(null);
+    network.runFor(SECOND_US);
+    takeSamples();
+
+    assertThat(samples.get(0).stalledCameras()).containsExactly("live");
+    assertThat(
+            samples.get(0).viewing().get("live").get(0).skippedMs()
+                + samples.get(2).viewing().get("live").get(0).skippedMs())
+        .isBetween(37_000L, 40_000L);
+  }
+
+  @Test
+  void shouldCountAPhoneAsOneViewerInItsBusiestInterval() {
+    network.streamSegments(19);
+    takeSamples();
+
+    assertThat(samples.get(0).presence().values())
+        .extracting(presence -> presence.durationsMsByCamera().get("live"))
+        .contains(Presence.INTERVAL_MS)
+        .allMatch(durationMs -> durationMs <= Presence.INTERVAL_MS);
+  }
+
   private void playUnreportedSegment() {
     network.origin.publishSegment(network.origin.captureSegment());
     network.runUntil(() -> phone.playouts.size() == 6, SEGMENT_US);
+  }
+
+  /** A subscribed phone would otherwise wait for the camera, which counts too. */
+  private void endCamera() {
+    network.origin.publishSegment(network.origin.captureSegment(TestOrigin.LIVE_ID, 20_000, true));
   }
 
   private void takeSamples() {
@@ -181,6 +242,7 @@ class LatePlaybackTest {
     takeSamples();
     Set<Long> countedIds = new HashSet<>();
     samples.forEach(sample -> countedIds.addAll(sample.unsettledReportIds()));
+    samples.forEach(sample -> countedIds.addAll(sample.repeatableReportIds()));
     Viewing total = Viewing.NONE;
     for (AudienceSample sample : samples) {
       for (Viewing viewing :

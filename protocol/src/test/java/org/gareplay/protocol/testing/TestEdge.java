@@ -48,6 +48,7 @@ public final class TestEdge implements EdgeHost {
   public long inputDelayUs;
 
   public boolean handshakeBacklog;
+  public boolean storingAudience;
 
   /** The phones that have abandoned a connection that waited for its handshake. */
   public final Set<Integer> cancelledConnectionIds = new HashSet<>();
@@ -192,6 +193,11 @@ public final class TestEdge implements EdgeHost {
   @Override
   public long getInputLagUs() {
     return inputLagUs;
+  }
+
+  @Override
+  public boolean storesAudience() {
+    return storingAudience;
   }
 
   @Override

@@ -147,6 +147,7 @@ class TowerMessageTest {
             new DownlinkMessage.TimeProofDelivery(new FrameBody.TimeProof(9, 5, 6, GRANT)),
             "0d 0000000000000009 0000000000000005 0000000000000006 01" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.LookupResult(1, 2), "47 00000001 00000002"),
+        arguments(new DownlinkMessage.PlaybackConfirmation(1), "48 0000000000000001"),
         arguments(new DownlinkMessage.Redirect(1), "09 01"));
   }
 

@@ -49,7 +49,7 @@ public record MatchReport(
     }
   }
 
-  /** A camera, a stand or the whole match. {@code peakViewers} is that of its busiest minute. */
+  /** A camera, a stand or the whole match. {@code peakViewers} is the mean of its busiest 10 s. */
   public record Group(
       String name, String title, double peakViewers, @JsonUnwrapped Figures figures) {}
 

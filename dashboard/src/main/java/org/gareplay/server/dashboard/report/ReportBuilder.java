@@ -11,8 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.gareplay.protocol.edge.AudienceSample;
+import org.gareplay.protocol.edge.Presence;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.server.dashboard.report.MatchReport.Figures;
 import org.gareplay.server.dashboard.report.MatchReport.Group;
@@ -26,6 +30,7 @@ public final class ReportBuilder {
       List.of(
           "The time that a phone's player takes to show a segment: the delay ends when it gets it.",
           "Distinct fans: nothing that identifies a phone is stored.",
+          "A phone's wait for a camera between its last report to one edge and its first to another.",
           "What a phone played after its last contact with an edge, if its app was closed before the next one.");
 
   /** A stand with less moving video than this in a minute has an incident. */
@@ -46,6 +51,7 @@ public final class ReportBuilder {
   private final Map<Long, Long> towerBytesByMinuteMs = new HashMap<>();
   private final Map<Long, AudienceRecord.RepeatedReport> repeatedReportsById = new HashMap<>();
   private final Set<Long> countedReportIds = new HashSet<>();
+  private final Map<Long, Presence> presenceByStartMs = new HashMap<>();
   private final List<String> missing = new ArrayList<>();
   private long startMs = Long.MAX_VALUE;
   private long endMs = Long.MIN_VALUE;
@@ -66,6 +72,13 @@ public final class ReportBuilder {
     for (AudienceRecord record : records) {
       coverage.addInterval(record.startMs(), record.endMs());
       addRecord(record);
+    }
+    long firstMs = records.stream().mapToLong(AudienceRecord::startMs).min().orElse(0);
+    if (records.stream()
+        .mapToLong(AudienceRecord::recordingSinceMs)
+        .anyMatch(sinceMs -> sinceMs > 0 && sinceMs < firstMs - BOUNDARY_TOLERANCE_MS)) {
+      missing.add(
+          "Edge %d has lost its records from before %s.".formatted(edgeId, formatTime(firstMs)));
     }
     int unreadableCount = texts.size() - records.size();
     if (unreadableCount > 0) {
@@ -96,6 +109,9 @@ public final class ReportBuilder {
             (lateMinuteMs, viewing) ->
                 viewing.forEach((camera, blocks) -> addViewing(lateMinuteMs, camera, blocks)));
     record.repeatedReports().forEach(report -> repeatedReportsById.put(report.id(), report));
+    record
+        .presence()
+        .forEach((timeMs, added) -> presenceByStartMs.merge(timeMs, added, Presence::addPresence));
     countedReportIds.addAll(record.unsettledReportIds());
     if (!record.viewing().isEmpty()
         || !record.lateViewing().isEmpty()
@@ -119,17 +135,19 @@ public final class ReportBuilder {
     Map<String, Viewing> stands = new HashMap<>();
     blocks.forEach(
         (block, viewing) -> {
-          String stand =
-              block < standsByBlock.size() ? standsByBlock.get(block) : "Not in the venue file";
           viewing
               .playCounts()
               .forEach((key, count) -> playCountsByReplayKey.merge(key, count, Long::sum));
           if (viewing.sumSubscribedMs() > 0) {
-            stands.merge(stand, viewing, Viewing::addViewing);
+            stands.merge(getStand(block), viewing, Viewing::addViewing);
           }
         });
     stands.forEach(
         (stand, sum) -> cells.merge(new Cell(minuteMs, camera, stand), sum, Viewing::addViewing));
+  }
+
+  private String getStand(int block) {
+    return block < standsByBlock.size() ? standsByBlock.get(block) : "Not in the venue file";
   }
 
   /** Throws an {@link IllegalArgumentException} if the match has no viewers. */
@@ -147,7 +165,8 @@ public final class ReportBuilder {
     }
     TreeMap<Long, Viewing> minutes = new TreeMap<>();
     cells.forEach((cell, viewing) -> minutes.merge(cell.minuteMs, viewing, Viewing::addViewing));
-    Group total = summariseGroup("all", "All", minutes);
+    Group total =
+        summariseGroup("all", "All", minutes, presence -> sumDurationsMs(presence, block -> true));
     long playedBytes = minutes.values().stream().mapToLong(Viewing::playedBytes).sum();
     long sentBytes = towerBytesByMinuteMs.values().stream().mapToLong(Long::longValue).sum();
     Map<String, Map<Long, Viewing>> stands = sumByMinute(Cell::stand);
@@ -172,8 +191,14 @@ public final class ReportBuilder {
         allMissing,
         NOT_MEASURED,
         incidents,
-        listGroups(sumByMinute(Cell::camera), this::getTitle),
-        listGroups(stands, Function.identity()),
+        listGroups(
+            sumByMinute(Cell::camera),
+            this::getTitle,
+            (presence, camera) -> presence.durationsMsByCamera().getOrDefault(camera, 0L)),
+        listGroups(
+            stands,
+            Function.identity(),
+            (presence, stand) -> sumDurationsMs(presence, block -> getStand(block).equals(stand))),
         listReplays(),
         minutes.entrySet().stream()
             .map(
@@ -226,20 +251,41 @@ public final class ReportBuilder {
     return groups;
   }
 
-  private static List<Group> listGroups(
-      Map<String, Map<Long, Viewing>> groups, Function<String, String> getTitle) {
+  private List<Group> listGroups(
+      Map<String, Map<Long, Viewing>> groups,
+      Function<String, String> getTitle,
+      ToLongBiFunction<Presence, String> getDurationMs) {
     return groups.entrySet().stream()
         .map(
             group ->
-                summariseGroup(group.getKey(), getTitle.apply(group.getKey()), group.getValue()))
+                summariseGroup(
+                    group.getKey(),
+                    getTitle.apply(group.getKey()),
+                    group.getValue(),
+                    presence -> getDurationMs.applyAsLong(presence, group.getKey())))
         .toList();
   }
 
-  private static Group summariseGroup(String name, String title, Map<Long, Viewing> minutes) {
+  private static long sumDurationsMs(Presence presence, IntPredicate isSelected) {
+    return presence.durationsMsByBlock().entrySet().stream()
+        .filter(block -> isSelected.test(block.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** Late reports and records of release a869f147 have no presence, but count in their minutes. */
+  private Group summariseGroup(
+      String name,
+      String title,
+      Map<Long, Viewing> minutes,
+      ToLongFunction<Presence> getDurationMs) {
+    long peakMs = presenceByStartMs.values().stream().mapToLong(getDurationMs).max().orElse(0);
     return new Group(
         name,
         title,
-        minutes.values().stream().mapToDouble(ReportBuilder::computeViewers).max().orElse(0),
+        minutes.values().stream()
+            .mapToDouble(ReportBuilder::computeViewers)
+            .reduce((double) peakMs / Presence.INTERVAL_MS, Math::max),
         Figures.computeFigures(
             minutes.values().stream().reduce(Viewing.NONE, Viewing::addViewing)));
   }

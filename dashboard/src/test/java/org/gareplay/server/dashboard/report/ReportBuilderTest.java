@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.gareplay.protocol.edge.AudienceSample;
+import org.gareplay.protocol.edge.Presence;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.server.dashboard.report.MatchReport.Figures;
 import org.gareplay.server.dashboard.report.MatchReport.Group;
@@ -186,6 +187,50 @@ class ReportBuilderTest {
         .contains("\r\n,,,,,,,,,,,\"goal\",\"'=<b>\",10,\r\n");
     assertThat(new String(ReportFormat.HTML.formatReport(report), UTF_8))
         .contains("<td>=&lt;b&gt;</td><td>10</td>");
+  }
+
+  @Test
+  void namesTheLossOfTheRecordsThatPrecedeAllSurvivingOnes() throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      AudienceSample sample =
+          new AudienceSample(
+              Map.of("main", Map.of(0, HEALTHY)), List.of(), List.of(), Map.of(), List.of(), 0);
+      recorder.addSample(1, START_MS, true, sample);
+      recorder.addEarlierRun(START_MS - 20_000);
+      recorder.addSample(1, START_MS + 1000, true, sample);
+      store.copyRecords("00000000", lines);
+    }
+    builder.addEdge(0, lines.toString(UTF_8));
+
+    assertThat(builder.buildReport("00000000", List.of()).missing())
+        .containsExactly("Edge 0 has lost its records from before 2027-01-15T08:00:00Z.");
+  }
+
+  @Test
+  void takesThePeakFromTheBusiestIntervalOfAllEdges() throws IOException {
+    for (int block = 0; block < 2; block++) {
+      Presence eightPhones = new Presence(Map.of("main", 80_000L), Map.of(block, 80_000L));
+      builder.addEdge(
+          block,
+          recordSample(
+              new AudienceSample(
+                  Map.of("main", Map.of(block, Viewing.NONE.withSkippedMs(80_000))),
+                  List.of(),
+                  List.of(),
+                  Map.of(),
+                  List.of(),
+                  0,
+                  List.of(),
+                  Map.of(0L, eightPhones))));
+    }
+
+    MatchReport report = builder.buildReport("00000000", List.of());
+
+    assertThat(report.total().peakViewers()).isEqualTo(16);
+    assertThat(report.cameras()).extracting(Group::peakViewers).containsExactly(16.0);
+    assertThat(report.stands()).extracting(Group::peakViewers).containsExactly(8.0, 8.0);
   }
 
   private static String recordSample(AudienceSample sample) throws IOException {

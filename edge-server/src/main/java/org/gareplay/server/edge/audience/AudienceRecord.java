@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.gareplay.protocol.edge.Presence;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.server.transport.Json;
 
@@ -22,6 +23,9 @@ import org.gareplay.server.transport.Json;
  * @param repeatedReports late reports that another record may count too
  * @param unsettledReportIds counted reports that another record may repeat
  * @param titles by camera name
+ * @param presence by the interval's start in match time
+ * @param recordingSinceMs a time at which this edge is known to have recorded the match; 0 in
+ *     records of release a869f147
  */
 public record AudienceRecord(
     int version,
@@ -36,7 +40,10 @@ public record AudienceRecord(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Long> unsettledReportIds,
     Map<String, String> titles,
-    List<Outage> outages) {
+    List<Outage> outages,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Long, Presence> presence,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Long recordingSinceMs) {
   public static final int VERSION = 1;
   public static final long MINUTE_MS = 60_000;
 
@@ -91,6 +98,9 @@ public record AudienceRecord(
         (minuteMs, added) -> lateSums.merge(minuteMs, added, AudienceRecord::sumViewing));
     Map<String, String> allTitles = new HashMap<>(titles);
     allTitles.putAll(next.titles);
+    Map<Long, Presence> presenceSums = new HashMap<>(presence);
+    next.presence.forEach(
+        (timeMs, added) -> presenceSums.merge(timeMs, added, Presence::addPresence));
     List<Outage> allOutages = new ArrayList<>(outages);
     for (Outage outage : next.outages) {
       Outage previous =
@@ -109,8 +119,26 @@ public record AudienceRecord(
         sumViewing(viewing, next.viewing),
         lateSums,
         Stream.concat(repeatedReports.stream(), next.repeatedReports.stream()).toList(),
-        List.of(),
+        Stream.concat(unsettledReportIds.stream(), next.unsettledReportIds.stream()).toList(),
         allTitles,
-        allOutages);
+        allOutages,
+        presenceSums,
+        next.recordingSinceMs);
+  }
+
+  AudienceRecord addUnsettledIds(List<Long> reportIds) {
+    return new AudienceRecord(
+        VERSION,
+        startMs,
+        endMs,
+        towerBytes,
+        viewing,
+        lateViewing,
+        repeatedReports,
+        Stream.concat(unsettledReportIds.stream(), reportIds.stream()).toList(),
+        titles,
+        outages,
+        presence,
+        recordingSinceMs);
   }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletionStage;
 import org.gareplay.protocol.edge.AudienceSample;
 import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.protocol.record.Directory;
@@ -18,14 +19,19 @@ public final class AudienceRecorder {
   private @Nullable AudienceRecord current;
   private String currentMatch = "";
   private String currentName = "";
-  private String unsettledName = "";
+  private long recordingSinceMs;
 
   public AudienceRecorder(AudienceStore store) {
     this.store = store;
   }
 
-  /** Needs a sample about every second. {@code timeMs} is UTC. */
-  public void addSample(long matchId, long timeMs, boolean originConnected, AudienceSample sample) {
+  /**
+   * Needs a sample of one edge node about every second. {@code timeMs} is UTC.
+   *
+   * @return completes once this sample and all earlier ones are durable, or never
+   */
+  public CompletionStage<Void> addSample(
+      long matchId, long timeMs, boolean originConnected, AudienceSample sample) {
     String match = "%08x".formatted((matchId & Directory.ORIGINAL_MATCH_MASK) >>> 32);
     AudienceRecord previous = current;
     if (previous != null
@@ -34,6 +40,7 @@ public final class AudienceRecorder {
             || timeMs - previous.endMs() > MAX_SAMPLE_INTERVAL_MS)) {
       previous = null;
     }
+    recordingSinceMs = match.equals(currentMatch) ? recordingSinceMs : timeMs;
     long startMs = previous == null ? timeMs : previous.endMs();
     List<String> sources =
         originConnected ? sample.stalledCameras() : List.of(AudienceRecord.Outage.ORIGIN);
@@ -46,40 +53,37 @@ public final class AudienceRecorder {
             sample.viewing(),
             sumLateViewing(timeMs, sample),
             listRepeatedReports(timeMs, sample),
-            List.of(),
+            sample.repeatableReportIds(),
             sample.titles(),
             sources.stream()
                 .map(source -> new AudienceRecord.Outage(source, startMs, timeMs))
-                .toList());
+                .toList(),
+            sample.presence(),
+            recordingSinceMs);
+    Runnable compaction = () -> {};
     if (previous != null && previous.computeMinuteMs() == record.computeMinuteMs()) {
       record = previous.appendRecord(record);
     } else {
+      if (current != null && match.equals(currentMatch)) {
+        // Once the next record has the unsettled ids, this one needs only the repeatable ones.
+        String name = currentName;
+        AudienceRecord completed = current;
+        compaction = () -> store.putRecord(match, name, completed);
+      }
       // A clock that steps back must not overwrite a record.
       currentName = "%013d-%s".formatted(timeMs, UUID.randomUUID());
     }
-    if (!match.equals(currentMatch)) {
-      unsettledName = "%013d-%s".formatted(timeMs, UUID.randomUUID());
-    }
     current = record;
     currentMatch = match;
-    store.putRecord(match, currentName, record);
-    if (!sample.unsettledReportIds().isEmpty()) {
-      // Each sample lists them all, so one record per run holds them.
-      store.putRecord(
-          match,
-          unsettledName,
-          new AudienceRecord(
-              AudienceRecord.VERSION,
-              startMs,
-              timeMs,
-              0,
-              Map.of(),
-              Map.of(),
-              List.of(),
-              sample.unsettledReportIds(),
-              Map.of(),
-              List.of()));
-    }
+    // Counts without their ids would be counted twice after a crash, and ids without counts never.
+    return store
+        .putRecord(match, currentName, record.addUnsettledIds(sample.unsettledReportIds()))
+        .thenRun(compaction);
+  }
+
+  /** Notes that an earlier process of this edge recorded the current match at {@code timeMs}. */
+  public void addEarlierRun(long timeMs) {
+    recordingSinceMs = Math.min(recordingSinceMs, timeMs);
   }
 
   private static List<AudienceRecord.RepeatedReport> listRepeatedReports(

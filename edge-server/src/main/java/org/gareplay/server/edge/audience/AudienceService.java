@@ -2,6 +2,8 @@ package org.gareplay.server.edge.audience;
 
 import io.javalin.config.RoutesConfig;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.server.feed.OriginFeed;
 import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.Role;
@@ -12,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class AudienceService implements AutoCloseable {
   private final OriginFeed feed;
   private final AudienceStore store;
-  private final AudienceRecorder recorder;
+  private final Executor loop;
+  private AudienceRecorder recorder;
+  private @Nullable EdgeNode recordedEdge;
 
-  public AudienceService(OriginFeed feed, @Nullable Path dataDirectory) {
+  public AudienceService(OriginFeed feed, Executor loop, @Nullable Path dataDirectory) {
+    this.loop = loop;
     this.feed = feed;
     store = new AudienceStore(dataDirectory == null ? null : dataDirectory.resolve("audience"));
     recorder = new AudienceRecorder(store);
@@ -23,14 +28,32 @@ public final class AudienceService implements AutoCloseable {
   /** Runs on the feed's thread. All edges date their samples by the origin's wall clock. */
   public void recordSample(long nowUs) {
     if (feed.getMatchId() != 0) {
-      long wallClockUs = nowUs + ServerClock.getWallClockOffsetUs();
-      long timeMs = wallClockUs / 1000 - feed.getWallClockSkewMs(nowUs, wallClockUs);
-      feed.callEdge(
-          nowUs,
-          (edge, matchUs) ->
-              recorder.addSample(
-                  feed.getMatchId(), timeMs, feed.isConnected(nowUs), edge.takeAudience(matchUs)));
+      feed.callEdge(nowUs, (edge, matchUs) -> storeSample(nowUs, edge, matchUs));
     }
+  }
+
+  private void storeSample(long nowUs, EdgeNode edge, long matchUs) {
+    if (!edge.equals(recordedEdge)) {
+      recordedEdge = edge;
+      recorder = new AudienceRecorder(store); // The former node's unsettled ids must stay stored.
+    }
+    recorder
+        .addSample(
+            feed.getMatchId(),
+            getOriginTimeMs(nowUs),
+            feed.isConnected(nowUs),
+            edge.takeAudience(matchUs))
+        .thenRunAsync(() -> edge.onAudienceStored(matchUs), loop);
+  }
+
+  /** Notes that an earlier process of this edge was running at the match time {@code matchUs}. */
+  public void addEarlierRun(long nowUs, long matchUs) {
+    recorder.addEarlierRun(getOriginTimeMs(nowUs) - (feed.getMatchTimeUs(nowUs) - matchUs) / 1000);
+  }
+
+  private long getOriginTimeMs(long nowUs) {
+    long wallClockUs = nowUs + ServerClock.getWallClockOffsetUs();
+    return wallClockUs / 1000 - feed.getWallClockSkewMs(nowUs, wallClockUs);
   }
 
   public void addRoutes(RoutesConfig routes, String monitorToken) {

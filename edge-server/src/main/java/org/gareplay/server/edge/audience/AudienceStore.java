@@ -6,18 +6,17 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gareplay.server.storage.Directories;
@@ -35,8 +34,13 @@ public final class AudienceStore implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_MS = 1000;
 
   private final @Nullable Path directory;
-  private final Map<String, AudienceRecord> unwrittenByFileName = new ConcurrentHashMap<>();
-  private final AtomicBoolean writeQueued = new AtomicBoolean();
+
+  /** In the order of writing. Guarded by {@code this}, like the next field. */
+  private final Map<String, AudienceRecord> unwrittenByFileName = new LinkedHashMap<>();
+
+  /** Null unless a write is queued. */
+  private @Nullable CompletableFuture<Void> nextWrite;
+
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("audience", true));
   private boolean failing;
@@ -46,18 +50,31 @@ public final class AudienceStore implements AutoCloseable {
     this.directory = directory;
   }
 
-  /** Replaces the record {@code name}, which starts with its time as 13 digits and a hyphen. */
-  void putRecord(String match, String name, AudienceRecord record) {
+  /**
+   * Replaces the record {@code name}, which starts with its time as 13 digits and a hyphen.
+   *
+   * @return completes once all records so far are durable; never if that write fails
+   */
+  synchronized CompletionStage<Void> putRecord(String match, String name, AudienceRecord record) {
     unwrittenByFileName.put(match + "-" + name + ".json", record);
-    if (directory != null && writeQueued.compareAndSet(false, true)) {
-      thread.execute(() -> writeFiles(Objects.requireNonNull(directory)));
+    if (directory == null) {
+      return CompletableFuture.completedStage(null);
     }
+    if (nextWrite == null) {
+      thread.execute(() -> writeFiles(Objects.requireNonNull(directory)));
+      nextWrite = new CompletableFuture<>();
+    }
+    return nextWrite;
+  }
+
+  private synchronized Map<String, AudienceRecord> copyUnwrittenRecords() {
+    return new LinkedHashMap<>(unwrittenByFileName);
   }
 
   /** Returns the start of each match's latest record, in UTC milliseconds. */
   public Map<String, Long> listMatches() throws IOException {
     Map<String, Long> timesMs = new TreeMap<>();
-    for (String name : listFileNames(Map.copyOf(unwrittenByFileName))) {
+    for (String name : listFileNames(copyUnwrittenRecords())) {
       Matcher matcher = FILE_NAME.matcher(name);
       if (matcher.matches()) {
         timesMs.merge(matcher.group(1), Long.parseLong(matcher.group(2)), Math::max);
@@ -68,7 +85,7 @@ public final class AudienceStore implements AutoCloseable {
 
   /** Writes the records of {@code match} as JSON lines, oldest first. */
   public void copyRecords(String match, OutputStream output) throws IOException {
-    Map<String, AudienceRecord> unwritten = new HashMap<>(unwrittenByFileName);
+    Map<String, AudienceRecord> unwritten = copyUnwrittenRecords();
     for (String name : listFileNames(unwritten)) {
       Matcher matcher = FILE_NAME.matcher(name);
       if (matcher.matches() && matcher.group(1).equals(match)) {
@@ -92,21 +109,30 @@ public final class AudienceStore implements AutoCloseable {
   }
 
   private void writeFiles(Path target) {
-    writeQueued.set(false);
+    Map<String, AudienceRecord> records;
+    CompletableFuture<Void> written;
+    synchronized (this) {
+      records = copyUnwrittenRecords();
+      written = Objects.requireNonNull(nextWrite);
+      nextWrite = null;
+    }
     try {
       if (!Files.isDirectory(target)) {
         Files.createDirectories(target);
         Directories.syncPath(target.toAbsolutePath().resolveSibling(""));
       }
       Path partial = target.resolve("partial");
-      for (Map.Entry<String, AudienceRecord> entry : Map.copyOf(unwrittenByFileName).entrySet()) {
+      for (Map.Entry<String, AudienceRecord> entry : records.entrySet()) {
         Files.write(partial, AudienceRecord.MAPPER.writeValueAsBytes(entry.getValue()));
         Directories.syncPath(partial);
         Files.move(partial, target.resolve(entry.getKey()), StandardCopyOption.ATOMIC_MOVE);
         Directories.syncPath(target);
-        unwrittenByFileName.remove(entry.getKey(), entry.getValue());
+        synchronized (this) {
+          unwrittenByFileName.remove(entry.getKey(), entry.getValue());
+        }
       }
       failing = false;
+      written.complete(null);
     } catch (IOException e) {
       if (!failing) {
         logger.error("cannot store the match report's records in {}: {}", target, e.toString());

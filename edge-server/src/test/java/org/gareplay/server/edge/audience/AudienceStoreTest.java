@@ -44,16 +44,40 @@ class AudienceStoreTest {
     try (AudienceStore store = new AudienceStore(obstacle);
         AudienceStore restarted = new AudienceStore(obstacle)) {
       AudienceRecorder recorder = new AudienceRecorder(store);
-      recorder.addSample(MATCH_ID, START_MS, true, SAMPLE);
+      var failedWrite = recorder.addSample(MATCH_ID, START_MS, true, SAMPLE).toCompletableFuture();
       assertThat(readRecords(store)).hasSize(1);
       assertThat(readRecords(restarted)).isEmpty();
 
+      assertThat(failedWrite).isNotDone();
       Files.delete(obstacle);
-      recorder.addSample(MATCH_ID, START_MS + 60_000, true, SAMPLE);
-      while (readRecords(restarted).size() < 2) {
-        Thread.sleep(5);
+      recorder.addSample(MATCH_ID, START_MS + 60_000, true, SAMPLE).toCompletableFuture().get();
+      assertThat(readRecords(restarted)).hasSize(2).isEqualTo(readRecords(store));
+    }
+  }
+
+  @Test
+  void recordKeepsItsRepeatableIdsAndOnlyTheNewestHasTheUnsettledOnes() throws IOException {
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      for (long second = 58; second <= 61; second++) {
+        recorder.addSample(
+            MATCH_ID,
+            START_MS + 1000 * second,
+            true,
+            new AudienceSample(
+                Map.of(),
+                List.of(),
+                List.of(-second),
+                Map.of(),
+                List.of(),
+                0,
+                List.of(second),
+                Map.of()));
       }
-      assertThat(readRecords(restarted)).isEqualTo(readRecords(store));
+
+      assertThat(readRecords(store))
+          .extracting(AudienceRecord::unsettledReportIds)
+          .containsExactly(List.of(58L, 59L), List.of(60L, 61L, -61L));
     }
   }
 

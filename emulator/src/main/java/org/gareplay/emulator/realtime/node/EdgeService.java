@@ -30,7 +30,8 @@ final class EdgeService implements NodeService {
                 context.options.id().index(),
                 context::getServerTimeUs,
                 (config, host) ->
-                    plugin.createEdge(config, new ObservedHost(host), new RlncContentEngine())));
+                    plugin.createEdge(config, new ObservedHost(host), new RlncContentEngine())),
+            context.options.dataDirectory());
   }
 
   @Override
@@ -92,6 +93,11 @@ final class EdgeService implements NodeService {
     @Override
     public long getInputLagUs() {
       return host.getInputLagUs();
+    }
+
+    @Override
+    public boolean storesAudience() {
+      return host.storesAudience();
     }
 
     @Override

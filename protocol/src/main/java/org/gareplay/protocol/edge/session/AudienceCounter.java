@@ -3,10 +3,11 @@ package org.gareplay.protocol.edge.session;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.AudienceSample;
@@ -17,6 +18,7 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage.LatePlayback;
 import org.gareplay.protocol.wire.WireWriter;
@@ -39,36 +41,18 @@ public final class AudienceCounter {
   /** The rate of regular reports. It bounds the ids that an untrusted phone makes the edge keep. */
   private static final double REPORTS_PER_SECOND = 1 / 7.5;
 
-  /** A camera has stalled when its next segment is overdue by this much. */
-  private static final long STALL_MS = 3000;
-
   /** A phone counts for at most one play of a replay in this time. */
   private static final long MIN_PLAY_INTERVAL_MS = 1000;
 
   private record Replay(String key, String title) {}
 
   private static final class Camera {
-    Directory.Entry entry;
+    final CameraOutages outages;
     @Nullable Manifest latestManifest;
-    long publishedAtMs;
     long maxSegmentBytes;
 
     Camera(Directory.Entry entry) {
-      this.entry = entry;
-    }
-
-    boolean isFanCamera() {
-      return Directory.FAN_CAMERA_NAME.matcher(entry.name()).matches();
-    }
-
-    String getName() {
-      return isFanCamera() ? AudienceSample.FAN_CAMERAS : entry.name();
-    }
-
-    boolean isStalled(long nowMs) {
-      return latestManifest != null
-          && !(latestManifest.last() || entry.stopped() || isFanCamera())
-          && nowMs - publishedAtMs > entry.format().segmentMs() + STALL_MS;
+      outages = new CameraOutages(entry);
     }
   }
 
@@ -82,6 +66,13 @@ public final class AudienceCounter {
       boolean allowed = playedUntilMs + MIN_PLAY_INTERVAL_MS <= timeMs;
       playedUntilMs += allowed ? MIN_PLAY_INTERVAL_MS : 0;
       return allowed;
+    }
+
+    long takeWaitMs(long timeMs, long waitMs) {
+      countedUntilMs = Math.max(timeMs - MAX_BACKLOG_MS, countedUntilMs);
+      long allowedMs = Math.min(waitMs, Math.max(0, timeMs - countedUntilMs));
+      countedUntilMs += allowedMs;
+      return allowedMs;
     }
 
     /** Returns the durations of the {@code report} of {@code timeMs} that fit, by outcome. */
@@ -98,13 +89,15 @@ public final class AudienceCounter {
   }
 
   /** {@code sentAtUs} is the report's first transmission, on the phone's clock. */
-  private record SentReport(long id, long sentAtUs) {}
+  private record SentReport(long id, long sentAtUs, long receivedAtUs) {}
 
   private static final class Reporter {
     final Allowance allowance = new Allowance();
     final Allowance lateAllowance = new Allowance();
     private final long[] reportTimesUs = new long[REMEMBERED_REPORT_COUNT];
     private long reportCount;
+    final WaitCounter waits = new WaitCounter();
+    long presentUntilMs;
 
     /** The counted reports that the phone may repeat elsewhere, until its next status tells. */
     final List<SentReport> recentReports = new ArrayList<>(1);
@@ -136,8 +129,10 @@ public final class AudienceCounter {
   private final Map<Integer, Reporter> reportersByPhoneId = new HashMap<>();
   private final Map<LateKey, Viewing> lateViewing = new HashMap<>();
 
-  /** The counted reports that a phone may have repeated to another edge. */
-  private final Set<Long> repeatableReportIds = new LinkedHashSet<>();
+  /** Since the previous sample, the counted reports that a phone may repeat to another edge. */
+  private List<Long> repeatableReportIds = new ArrayList<>();
+
+  private final PresenceCounter presence = new PresenceCounter();
 
   private final byte[] secret;
   private Directory directory = Directory.EMPTY;
@@ -152,12 +147,24 @@ public final class AudienceCounter {
     this.secret = secret;
   }
 
-  /** Notes a directory, a clip or a live manifest. Other records and repetitions have no effect. */
+  /**
+   * Notes a directory, a timeline, a clip or a live manifest. Other records and repetitions have no
+   * effect.
+   */
   public void addRecord(SignedRecord record) {
     if (record.getBody() instanceof Directory update && update.version() > directory.version()) {
       directory = update;
       for (Directory.Entry entry : update.streams()) {
-        camerasByStreamId.computeIfAbsent(entry.streamId(), id -> new Camera(entry)).entry = entry;
+        camerasByStreamId
+            .computeIfAbsent(entry.streamId(), id -> new Camera(entry))
+            .outages
+            .setEntry(entry);
+      }
+    } else if (record.getBody() instanceof Timeline timeline) {
+      for (Directory.Entry entry : directory.streams()) {
+        Objects.requireNonNull(camerasByStreamId.get(entry.streamId()))
+            .outages
+            .addTimeline(timeline.timeMs());
       }
     } else if (record.getBody() instanceof ClipEntry clip) {
       replaysBySequence.put(
@@ -178,7 +185,7 @@ public final class AudienceCounter {
       if (camera.latestManifest == null
           || manifest.segment().number() > camera.latestManifest.segment().number()) {
         camera.latestManifest = manifest;
-        camera.publishedAtMs = record.getSignedAtMs();
+        camera.outages.addManifest(manifest, record.getSignedAtMs());
       }
     }
   }
@@ -191,21 +198,50 @@ public final class AudienceCounter {
   /** Adds the {@code report} of a status. */
   public void addReport(
       long nowUs, int phoneId, int block, long reportedAtUs, PlaybackReport report) {
-    Reporter known = reportersByPhoneId.get(phoneId);
-    if (known != null) {
-      settleReports(nowUs, known, reportedAtUs, report.earlierUnconfirmed());
+    if (!isCounting()) {
+      return;
     }
-    if (isCounting() && !report.isEmpty()) {
-      Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
+    long nowMs = nowUs / 1000;
+    Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
+    settleReports(nowUs, reporter, reportedAtUs, report.earlierUnconfirmed());
+    CameraOutages awaited = reporter.waits.findCamera(nowMs);
+    Camera watched = camerasByStreamId.get(report.streamId());
+    long waitMs = reporter.waits.takeWaitMs(nowMs, watched == null ? null : watched.outages);
+    if (!report.isEmpty()) {
       reporter.addReportTime(reportedAtUs);
-      Viewing added = takeViewing(nowUs / 1000, reporter.allowance, report);
+      Viewing added = takeViewing(nowMs, reporter.allowance, report);
       if (!added.isEmpty()) {
         reporter.addRecentReport(
-            new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs));
-        viewing
-            .computeIfAbsent(getCameraName(report), key -> new HashMap<>())
-            .merge(block, added, Viewing::addViewing);
+            new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs, nowUs));
+        addViewing(
+            nowMs,
+            reporter,
+            getCameraName(report),
+            block,
+            added.withSkippedMs(reporter.waits.subtractWaitMs(added.skippedMs())));
       }
+    }
+    // Outcomes of another camera show that the status of a switch was lost.
+    if (awaited != null
+        && waitMs > 0
+        && (!report.hasOutcomes() || report.playedStreamId() == awaited.getEntry().streamId())) {
+      addViewing(
+          nowMs,
+          reporter,
+          registerCamera(awaited.getEntry()),
+          block,
+          Viewing.NONE.withSkippedMs(reporter.allowance.takeWaitMs(nowMs, waitMs)));
+    }
+  }
+
+  private void addViewing(long nowMs, Reporter reporter, String camera, int block, Viewing added) {
+    viewing
+        .computeIfAbsent(camera, key -> new HashMap<>())
+        .merge(block, added, Viewing::addViewing);
+    if (added.sumSubscribedMs() > 0) {
+      reporter.presentUntilMs =
+          presence.addReport(
+              nowMs, reporter.presentUntilMs, camera, block, added.sumSubscribedMs());
     }
   }
 
@@ -227,7 +263,7 @@ public final class AudienceCounter {
       if (!added.isEmpty()) {
         long reportId = deriveReportId(phoneId, entry.reportedAtUs());
         if (!entry.sentBefore()) {
-          reporter.addRecentReport(new SentReport(reportId, late.sentAtUs()));
+          reporter.addRecentReport(new SentReport(reportId, late.sentAtUs(), nowUs));
         }
         lateViewing.merge(
             new LateKey(
@@ -263,10 +299,7 @@ public final class AudienceCounter {
       SentReport sent = reports.next();
       long ageUs = statusAtUs - sent.sentAtUs();
       if (ageUs <= 0 || ageUs >= PlaybackReport.CONFIRMATION_TIMEOUT_US) {
-        if (reporter.repeatableAllowance.tryTake(
-            nowUs, 1, REPORTS_PER_SECOND, REMEMBERED_REPORT_COUNT)) {
-          repeatableReportIds.add(sent.id());
-        }
+        addRepeatableReport(nowUs, reporter, sent);
         reports.remove();
       } else if (!earlierUnconfirmed) {
         reports.remove();
@@ -274,9 +307,28 @@ public final class AudienceCounter {
     }
   }
 
+  private void addRepeatableReport(long nowUs, Reporter reporter, SentReport sent) {
+    if (reporter.repeatableAllowance.tryTake(
+        nowUs, 1, REPORTS_PER_SECOND, REMEMBERED_REPORT_COUNT)) {
+      repeatableReportIds.add(sent.id());
+    }
+  }
+
+  private static boolean isFanCamera(Directory.Entry camera) {
+    return Directory.FAN_CAMERA_NAME.matcher(camera.name()).matches();
+  }
+
+  /** Adds the camera's title to the sample, and returns its name there. */
+  private String registerCamera(Directory.Entry camera) {
+    boolean fanCamera = isFanCamera(camera);
+    String name = fanCamera ? AudienceSample.FAN_CAMERAS : camera.name();
+    titles.put(name, fanCamera ? "Fans' cameras" : camera.title());
+    return name;
+  }
+
   private String getCameraName(PlaybackReport report) {
     Camera camera = camerasByStreamId.get(report.playedStreamId());
-    return camera == null ? AudienceSample.NO_CAMERA : camera.getName();
+    return camera == null ? AudienceSample.NO_CAMERA : registerCamera(camera.outages.getEntry());
   }
 
   private Viewing takeViewing(long timeMs, Allowance allowance, PlaybackReport report) {
@@ -292,7 +344,7 @@ public final class AudienceCounter {
     if (camera == null) {
       return new Viewing(0, 0, 0, 0, 0, 0, playCounts);
     }
-    StreamFormat format = camera.entry.format();
+    StreamFormat format = camera.outages.getEntry().format();
     long[] durationsMs = allowance.takeDurationsMs(timeMs, format.segmentMs(), report);
     // An edge that has restarted since the camera ended has no manifest.
     Manifest manifest = camera.latestManifest;
@@ -307,7 +359,6 @@ public final class AudienceCounter {
             ? (long) format.renditionKbps().get(0) * format.segmentMs() / 8
             : camera.maxSegmentBytes;
     long wholeMs = durationsMs[0] + durationsMs[1];
-    titles.put(camera.getName(), camera.isFanCamera() ? "Fans' cameras" : camera.entry.title());
     return new Viewing(
         durationsMs[0],
         durationsMs[1],
@@ -320,12 +371,25 @@ public final class AudienceCounter {
 
   /** Returns the counts, and resets them. {@code towerBytes} is cumulative. */
   public AudienceSample takeSample(long nowUs, long towerBytes) {
+    List<Long> unsettledIds = new ArrayList<>();
+    Set<CameraOutages> watchedCameras = new HashSet<>();
+    for (Reporter reporter : reportersByPhoneId.values()) {
+      watchedCameras.add(reporter.waits.findCamera(nowUs / 1000));
+      List<SentReport> recent = reporter.recentReports;
+      while (!recent.isEmpty()
+          && nowUs - recent.get(0).receivedAtUs() > PlaybackReport.CONFIRMATION_TIMEOUT_US) {
+        addRepeatableReport(nowUs, reporter, recent.remove(0));
+      }
+      recent.forEach(sent -> unsettledIds.add(sent.id()));
+    }
     List<String> stalledCameras = new ArrayList<>();
     for (Directory.Entry entry : directory.streams()) {
       Camera camera = camerasByStreamId.get(entry.streamId());
-      if (camera != null && camera.isStalled(nowUs / 1000)) {
-        stalledCameras.add(entry.name());
-        titles.put(entry.name(), entry.title());
+      if (camera != null
+          && camera.outages.isStalled(nowUs / 1000)
+          && !isFanCamera(entry)
+          && (!entry.stopped() || watchedCameras.contains(camera.outages))) {
+        stalledCameras.add(registerCamera(entry));
       }
     }
     List<AudienceSample.LateViewing> late = new ArrayList<>();
@@ -339,13 +403,17 @@ public final class AudienceCounter {
                     key.reportId(),
                     sum)));
     lateViewing.clear();
-    List<Long> unsettledIds = new ArrayList<>(repeatableReportIds);
-    reportersByPhoneId
-        .values()
-        .forEach(reporter -> reporter.recentReports.forEach(sent -> unsettledIds.add(sent.id())));
     AudienceSample sample =
         new AudienceSample(
-            viewing, late, unsettledIds, titles, stalledCameras, towerBytes - sampledTowerBytes);
+            viewing,
+            late,
+            unsettledIds,
+            titles,
+            stalledCameras,
+            towerBytes - sampledTowerBytes,
+            repeatableReportIds,
+            presence.takePresence());
+    repeatableReportIds = new ArrayList<>();
     viewing = new HashMap<>();
     titles = new HashMap<>();
     sampledTowerBytes = towerBytes;

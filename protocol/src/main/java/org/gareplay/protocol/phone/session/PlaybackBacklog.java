@@ -4,12 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage.LatePlayback;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a phone's playback reports until an edge confirms that it has counted them. */
+/** Keeps a phone's playback reports until an edge confirms that it has stored them. */
 final class PlaybackBacklog {
   /** Twelve hours of reports that are 7.5 s apart. */
   private static final int MAX_REPORT_COUNT = 5760;
@@ -42,9 +41,9 @@ final class PlaybackBacklog {
         : report;
   }
 
-  /** Removes the reports that {@code reply} confirms. */
-  void confirmReports(DownlinkMessage.TimeReply reply) {
-    pendingReports.removeIf(pending -> pending.sentAtUs == reply.requestSentAtUs());
+  /** Removes the reports of the request that was sent at {@code requestSentAtUs}. */
+  void confirmReports(long requestSentAtUs) {
+    pendingReports.removeIf(pending -> pending.sentAtUs == requestSentAtUs);
   }
 
   /** Returns the oldest reports whose confirmation is overdue, and restarts their timeout. */

@@ -92,13 +92,11 @@ public final class StatusReporter {
   /**
    * Takes the answer of any edge, because one that the phone has left may have counted a report.
    */
-  public void onTimeReply(DownlinkMessage.TimeReply reply) {
-    if (reply.playbackCounted()) {
-      backlog.confirmReports(reply);
-      UplinkMessage.LatePlayback overdue = backlog.takeOverdueReports(timer.getNowUs());
-      if (overdue != null) {
-        edge.sendMessage(overdue);
-      }
+  public void onReportsConfirmed(long requestSentAtUs) {
+    backlog.confirmReports(requestSentAtUs);
+    UplinkMessage.LatePlayback overdue = backlog.takeOverdueReports(timer.getNowUs());
+    if (overdue != null) {
+      edge.sendMessage(overdue);
     }
   }
 

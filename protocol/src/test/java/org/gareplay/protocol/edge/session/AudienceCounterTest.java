@@ -14,6 +14,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.tower.PlaybackReport;
@@ -193,8 +194,34 @@ class AudienceCounterTest {
     }
 
     // One for each 7.5 s of these 600, and twice the 32 that the edge remembers.
-    assertThat(counter.takeSample(NOW_US, 0).unsettledReportIds())
-        .hasSizeLessThanOrEqualTo(80 + 64);
+    AudienceSample sample = counter.takeSample(NOW_US, 0);
+    assertThat(sample.unsettledReportIds().size() + sample.repeatableReportIds().size())
+        .isLessThanOrEqualTo(80 + 64);
+  }
+
+  @Test
+  void shouldListTheIdsOfASleepingPhoneInOneSampleOnly() {
+    counter.addReport(NOW_US, 7, 4, 0, createReport(1));
+    counter.addReport(NOW_US + 20 * SECOND_US, 7, 4, 20 * SECOND_US, createReport(1));
+
+    assertThat(counter.takeSample(NOW_US + 40 * SECOND_US, 0).repeatableReportIds()).hasSize(2);
+    AudienceSample next = counter.takeSample(NOW_US + 41 * SECOND_US, 0);
+    assertThat(next.repeatableReportIds()).isEmpty();
+    assertThat(next.unsettledReportIds()).isEmpty();
+  }
+
+  @Test
+  void shouldNotCountTheSkippedBacklogOfAnOutageBesideItsWait() {
+    for (int second = 0; second <= 22; second++) {
+      long nowUs = NOW_US + second * SECOND_US;
+      addRecord(new Timeline(nowUs / 1000, 2000, List.of()));
+      int skippedCount = second == 22 ? 10 : 0;
+      counter.addReport(
+          nowUs, 7, 4, nowUs, new PlaybackReport(1, List.of(0, 0, 0, skippedCount), 0));
+    }
+
+    assertThat(counter.takeSample(NOW_US, 0).viewing().get("main").get(4).skippedMs())
+        .isEqualTo(20_000);
   }
 
   private static PlaybackReport createReport(int streamId) {
@@ -218,6 +245,11 @@ class AudienceCounterTest {
   }
 
   private void addRecord(RecordBody body) {
-    counter.addRecord(SignedRecord.signRecord(body, NOW_US / 1000, 0, TestOrigin.getPrivateKey(0)));
+    counter.addRecord(
+        SignedRecord.signRecord(
+            body,
+            body instanceof Timeline timeline ? timeline.timeMs() : NOW_US / 1000,
+            0,
+            TestOrigin.getPrivateKey(0)));
   }
 }
