@@ -56,6 +56,14 @@ public final class Connection {
     return channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
   }
 
+  /**
+   * Returns the bytes that wait for room in the socket's buffer; 0 once it is closed or closing.
+   */
+  long getQueuedBytes() {
+    long roomBytes = channel.bytesBeforeUnwritable();
+    return roomBytes == 0 ? 0 : channel.config().getWriteBufferHighWaterMark() + 1 - roomBytes;
+  }
+
   EventLoop getEventLoop() {
     return channel.eventLoop();
   }

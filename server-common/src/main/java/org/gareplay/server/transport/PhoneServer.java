@@ -16,11 +16,15 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
@@ -37,11 +41,20 @@ import org.jspecify.annotations.Nullable;
 public final class PhoneServer implements AutoCloseable {
   public static final int NOT_ENROLLED = -1;
 
+  /** An edge writes at most 25 MB in this time, at 2 Gbit/s. */
+  private static final long QUEUE_CHECK_INTERVAL_MS = 100;
+
+  /** The objects that hold an unhandled message. */
+  private static final int INPUT_OVERHEAD_BYTES = 96;
+
   /**
-   * Resource limits; all but {@code unenrolledCount} apply to each connection.
+   * Resource limits; all but {@code unenrolledCount} and {@code totalQueuedBytes} apply to each
+   * connection.
    *
    * @param messagesPerSecond rate above which messages are dropped
    * @param queuedBytes unsent bytes above which the connection is closed
+   * @param totalQueuedBytes the sum of unsent bytes above which the largest queues are closed, and
+   *     that of unhandled bytes above which a connection with a backlog loses its messages
    */
   public record Limits(
       int unenrolledCount,
@@ -49,10 +62,11 @@ public final class PhoneServer implements AutoCloseable {
       int unenrolledMessagesPerSecond,
       int messagesPerSecond,
       int queuedBytes,
+      int totalQueuedBytes,
       Duration idleTimeout) {
     /** The phones of a whole sector may be unenrolled at once, and must not evict each other. */
     public static final Limits DEFAULT =
-        new Limits(10_000, 4096, 50, 500, 4 << 20, Duration.ofSeconds(60));
+        new Limits(10_000, 4096, 50, 500, 4 << 20, 128 << 20, Duration.ofSeconds(60));
   }
 
   /**
@@ -76,6 +90,8 @@ public final class PhoneServer implements AutoCloseable {
   private final MessageBatcher batcher;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
+  private final AtomicInteger unhandledBytes = new AtomicInteger();
+  private final ScheduledFuture<?> queueCheck;
 
   /** Confined to the event loop. */
   private final IntObjectMap<Connection> connectionsById = new IntObjectHashMap<>();
@@ -98,6 +114,12 @@ public final class PhoneServer implements AutoCloseable {
     lagMonitor = new InputLagMonitor(inputs, workers);
     handshakes = new HandshakeQueue(handshakeLoop, lagMonitor::getLagUs);
     batcher = new MessageBatcher(loop);
+    queueCheck =
+        loop.scheduleWithFixedDelay(
+            this::limitQueuedBytes,
+            QUEUE_CHECK_INTERVAL_MS,
+            QUEUE_CHECK_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
     try {
       listener =
           Listeners.bindListener(
@@ -154,6 +176,7 @@ public final class PhoneServer implements AutoCloseable {
 
   @Override
   public void close() {
+    queueCheck.cancel(false);
     EventLoops.stopEventLoop(handshakeLoop);
     EventLoops.stopEventLoop(workers);
   }
@@ -193,6 +216,25 @@ public final class PhoneServer implements AutoCloseable {
     closeConnection(oldest, "unenrolled_limit");
   }
 
+  private void limitQueuedBytes() {
+    List<Map.Entry<Connection, Long>> queues = new ArrayList<>();
+    long excessBytes = -options.limits().totalQueuedBytes();
+    for (Connection connection : connectionsById.values()) {
+      long queuedBytes = connection.getQueuedBytes();
+      if (queuedBytes > 0) {
+        queues.add(Map.entry(connection, queuedBytes));
+        excessBytes += queuedBytes;
+      }
+    }
+    if (excessBytes > 0) {
+      queues.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+    }
+    for (int index = 0; excessBytes > 0; index++) {
+      closeConnection(queues.get(index).getKey(), "write_queue_full");
+      excessBytes -= queues.get(index).getValue();
+    }
+  }
+
   private void closeConnection(Connection connection, String reason) {
     Counter.builder("gareplay.edge.connections.closed")
         .description("Connections of phones that the edge closed")
@@ -226,9 +268,11 @@ public final class PhoneServer implements AutoCloseable {
         enrolConnection(message);
       }
       pendingMessageCount.incrementAndGet();
+      unhandledBytes.addAndGet(INPUT_OVERHEAD_BYTES + message.length);
       inputs.execute(
           () -> {
             pendingMessageCount.decrementAndGet();
+            unhandledBytes.addAndGet(-INPUT_OVERHEAD_BYTES - message.length);
             handler.onMessage(connection, message);
           });
     }
@@ -244,7 +288,8 @@ public final class PhoneServer implements AutoCloseable {
           phoneId == NOT_ENROLLED
               ? options.limits().unenrolledMessagesPerSecond()
               : options.limits().messagesPerSecond();
-      return ++windowMessageCount <= limit && pendingMessageCount.get() < limit;
+      int backlogLimit = unhandledBytes.get() < options.limits().totalQueuedBytes() ? limit : 1;
+      return ++windowMessageCount <= limit && pendingMessageCount.get() < backlogLimit;
     }
 
     private void enrolConnection(byte[] message) {

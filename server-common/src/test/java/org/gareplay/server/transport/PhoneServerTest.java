@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,8 @@ class PhoneServerTest {
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final List<Socket> sockets = new ArrayList<>();
   private final BlockingQueue<Connection> senders = new LinkedBlockingQueue<>();
+  private int queuedBytes = 1 << 20;
+  private int totalQueuedBytes = Integer.MAX_VALUE;
   private volatile PhoneServer server;
 
   @AfterEach
@@ -119,6 +122,57 @@ class PhoneServerTest {
         .isLessThan(50_000_000);
   }
 
+  @Test
+  void closesTheLargestQueueWhenAllTogetherExceedTheLimit() throws Exception {
+    queuedBytes = 60_000_000;
+    totalQueuedBytes = 40_000_000;
+    startServer(Duration.ofMinutes(1));
+    Socket smaller = connectPhone((byte) 5);
+    int smallerId = senders.take().getId();
+    Socket larger = connectPhone((byte) 6);
+    int largerId = senders.take().getId();
+    byte[] message = new byte[100_000];
+    for (int index = 0; index < 600; index++) {
+      int connectionId = index < 200 ? smallerId : largerId;
+      loop.execute(() -> server.sendMessage(connectionId, message));
+    }
+
+    while (registry
+            .counter("gareplay.edge.connections.closed", "reason", "write_queue_full")
+            .count()
+        == 0) {
+      Thread.sleep(5);
+    }
+    assertThat(larger.getInputStream().transferTo(OutputStream.nullOutputStream()))
+        .isLessThan(40_000_000);
+    for (int index = 0; index < 200; index++) {
+      assertThat(TestSockets.readMessage(smaller)).hasSameSizeAs(message);
+    }
+  }
+
+  @Test
+  void dropsMessagesOfAPhoneWithABacklogWhenAllTogetherExceedTheLimit() throws Exception {
+    totalQueuedBytes = 1000;
+    startServer(Duration.ofMinutes(1));
+    Socket flooding = connectPhone((byte) 5);
+    Socket quiet = connectPhone((byte) 6);
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    loop.execute(resumption::join);
+    try {
+      for (int index = 0; index < 100; index++) {
+        TestSockets.writeMessages(flooding, new byte[] {5});
+      }
+      while (registry.counter("gareplay.edge.uplink.dropped").count() == 0) {
+        Thread.sleep(5);
+      }
+      TestSockets.writeMessages(quiet, new byte[] {6});
+    } finally {
+      resumption.complete(null);
+    }
+
+    assertThat(TestSockets.readMessage(quiet)).containsExactly(6);
+  }
+
   /** Starts an echo server for which a message's first byte is an authentic phone identifier. */
   private void startServer(Duration idleTimeout) throws IOException {
     startServer(idleTimeout, "127.0.0.1", Path.of("unused"));
@@ -130,7 +184,7 @@ class PhoneServerTest {
         new PhoneServer.Options(
             new Address(host, 0),
             new KeyDirectory(keyDirectory),
-            new PhoneServer.Limits(2, 100, 10, 500, 1 << 20, idleTimeout),
+            new PhoneServer.Limits(2, 100, 10, 500, queuedBytes, totalQueuedBytes, idleTimeout),
             message -> message[0]);
     server =
         new PhoneServer(

@@ -89,7 +89,8 @@ class PhoneServerWriteTest {
     Address address = new Address(protocol.equals("plain") ? "127.0.0.1" : "localhost", 0);
     KeyDirectory keys = new KeyDirectory(keyDirectory);
     PhoneServer.Limits limits =
-        new PhoneServer.Limits(phoneCount, 100, 10, 10, 100 << 20, Duration.ofMinutes(1));
+        new PhoneServer.Limits(
+            phoneCount, 100, 10, 10, 100 << 20, Integer.MAX_VALUE, Duration.ofMinutes(1));
     server =
         new PhoneServer(
             loop,

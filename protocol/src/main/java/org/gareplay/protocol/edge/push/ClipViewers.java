@@ -1,12 +1,15 @@
 package org.gareplay.protocol.edge.push;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.PushBatch;
 import org.gareplay.protocol.tower.UplinkMessage.ClipInterest;
@@ -18,6 +21,9 @@ final class ClipViewers {
   private static final long LIFETIME_US = 5 * ClipInterest.RENEWAL_INTERVAL_US / 2;
 
   private static final long RECENT_US = 1_000_000;
+
+  /** Every angle of two moments. A phone fetches further clips without a push. */
+  private static final int MAX_INTERESTS_PER_PHONE = 2 * Directory.MAX_STREAM_COUNT;
 
   /** Returns the listed batches of a clip's push in the zone of {@code block}. */
   interface BatchSource {
@@ -43,6 +49,7 @@ final class ClipViewers {
   private final Downlink downlink;
   private final BatchSource batchSource;
   private final Map<Key, Viewer> viewers = new LinkedHashMap<>();
+  private final Map<Integer, Integer> interestCountsByPhoneId = new HashMap<>();
 
   ClipViewers(Downlink downlink, BatchSource batchSource) {
     this.downlink = downlink;
@@ -57,10 +64,21 @@ final class ClipViewers {
   boolean addInterest(long nowUs, Session session, ClipInterest interest, ClipEntry clip) {
     Key key = new Key(session.phoneId, interest.clipId());
     if (interest.firstIndex() >= interest.endIndex()) {
-      viewers.remove(key);
+      if (viewers.remove(key) != null) {
+        decrementInterestCount(session.phoneId);
+      }
       return false;
     }
     Viewer viewer = viewers.get(key);
+    if (viewer == null
+        && interestCountsByPhoneId.merge(session.phoneId, 1, Integer::sum)
+            > MAX_INTERESTS_PER_PHONE) {
+      decrementInterestCount(session.phoneId);
+      downlink.sendMessage(
+          session.connectionId,
+          new DownlinkMessage.PushNotice(interest.clipId(), Collections.emptyList()));
+      return false;
+    }
     boolean added =
         viewer == null
             || viewer.session != session
@@ -76,6 +94,10 @@ final class ClipViewers {
       sendNotice(viewer, listBatches(viewer));
     }
     return added;
+  }
+
+  private void decrementInterestCount(int phoneId) {
+    interestCountsByPhoneId.computeIfPresent(phoneId, (id, count) -> count == 1 ? null : count - 1);
   }
 
   /** Tells the waiting phones of new batches, and forgets the others once they are served. */
@@ -107,7 +129,16 @@ final class ClipViewers {
 
   /** Removes the expired interests, and counts the others. */
   List<ViewerCount> takeCounts(long nowUs) {
-    viewers.values().removeIf(viewer -> viewer.expiresAtUs < nowUs);
+    viewers
+        .values()
+        .removeIf(
+            viewer -> {
+              boolean expired = viewer.expiresAtUs < nowUs;
+              if (expired) {
+                decrementInterestCount(viewer.session.phoneId);
+              }
+              return expired;
+            });
     Map<ViewerCount, ViewerCount> countsByRange = new LinkedHashMap<>();
     for (Viewer viewer : viewers.values()) {
       ClipInterest interest = viewer.interest;

@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.push;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,10 @@ final class PushCoordinator {
   }
 
   private void sendCounts(long nowUs, int coordinatorId, List<ViewerCount> counts) {
+    if (counts.size() > MAX_RANGE_COUNT) {
+      counts.sort(
+          Comparator.comparingInt(count -> -count.waitingCount() - count.otherAngleCount()));
+    }
     List<ViewerCount> sent = counts.subList(0, Math.min(counts.size(), MAX_RANGE_COUNT));
     if (coordinatorId == edgeId) {
       reportsByEdgeId.put(edgeId, new Report(nowUs, sent));

@@ -41,6 +41,9 @@ public final class AudienceCounter {
   /** The rate of regular reports. It bounds the ids that an untrusted phone makes the edge keep. */
   private static final double REPORTS_PER_SECOND = 1 / 7.5;
 
+  /** The late reports of one sample. Phones repeat further ones. */
+  private static final int MAX_LATE_COUNT_PER_SAMPLE = 8192;
+
   /** A phone counts for at most one play of a replay in this time. */
   private static final long MIN_PLAY_INTERVAL_MS = 1000;
 
@@ -243,6 +246,11 @@ public final class AudienceCounter {
           presence.addReport(
               nowMs, reporter.presentUntilMs, camera, block, added.sumSubscribedMs());
     }
+  }
+
+  /** Returns whether the next sample has room for late reports. */
+  public boolean canAddLateReports() {
+    return lateViewing.size() < MAX_LATE_COUNT_PER_SAMPLE;
   }
 
   /** Adds the reports of this match that this edge has not counted, each at its original time. */

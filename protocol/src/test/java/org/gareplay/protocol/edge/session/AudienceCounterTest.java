@@ -224,6 +224,18 @@ class AudienceCounterTest {
         .isEqualTo(20_000);
   }
 
+  @Test
+  void shouldBoundTheLateReportsOfOneSample() {
+    LatePlayback late =
+        new LatePlayback(SECOND_US, List.of(new LatePlayback.Entry(0, 1, true, createReport(1))));
+    for (int phoneId = 0; phoneId < 10_000 && counter.canAddLateReports(); phoneId++) {
+      counter.addLateReports(NOW_US, phoneId, 0, late);
+    }
+
+    assertThat(counter.takeSample(NOW_US, 0).lateViewing()).hasSize(8192);
+    assertThat(counter.canAddLateReports()).isTrue();
+  }
+
   private static PlaybackReport createReport(int streamId) {
     return new PlaybackReport(streamId, List.of(1), 0);
   }
