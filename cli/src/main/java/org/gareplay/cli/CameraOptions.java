@@ -11,6 +11,7 @@ import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.ingest.CameraInput;
 import org.gareplay.server.ingest.FailoverCamera;
+import org.gareplay.server.ingest.FailoverCamera.BackupOpener;
 import org.gareplay.server.ingest.FfmpegCamera;
 import org.gareplay.server.ingest.VideoFormat;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class CameraOptions {
   @Option(
       names = "--audio-track",
       paramLabel = "NUMBER",
-      description = "Audio track, from 1; 0 publishes silence (default: automatic).")
+      description = "Audio track of each input, from 1; 0 publishes silence (default: automatic).")
   private @Nullable Integer audioTrack;
 
   @Option(
@@ -173,42 +174,43 @@ final class CameraOptions {
     Duration timeout = Duration.ofSeconds(inputTimeoutSeconds);
     List<CameraInput> inputs = new ArrayList<>();
     AudioChannels channels = AudioChannels.parseChannels(audioChannels);
-    inputs.add(
-        new CameraInput(
-            input, ffmpegFormat, loop, listen, audioTrack, channels, timeout, multicast));
+    boolean joined = multicast && CameraInput.isMulticastGroup(input);
+    CameraInput primary =
+        new CameraInput(input, ffmpegFormat, loop, listen, audioTrack, channels, timeout, joined);
     for (String backup : backups) {
-      boolean file = new File(backup).isFile();
       inputs.add(
           new CameraInput(
               backup,
               null,
-              /* loop= */ file,
-              false,
-              null,
-              AudioChannels.AUTOMATIC,
+              /* loop= */ new File(backup).isFile(),
+              /* listen= */ false,
+              audioTrack,
+              channels,
               timeout,
               multicast && CameraInput.isMulticastGroup(backup)));
     }
+    if (multicast && !joined && inputs.stream().noneMatch(CameraInput::multicast)) {
+      throw new IllegalArgumentException(CameraInput.NO_MULTICAST_GROUP);
+    }
     VideoFormat format = new VideoFormat(width, height, stream, maxFramesPerSecond);
-    return addBackups(
-            FfmpegCamera.prepareInput(inputs.get(0), format),
-            inputs.subList(1, inputs.size()),
-            format)
-        .openCamera();
+    Camera.Opener opener = FfmpegCamera.prepareInput(primary, format);
+    return addBackups(framesPerSecond -> opener.openCamera(), inputs, format).openCamera(0);
   }
 
   /** Checks every input now, so that a missing backup is not discovered during a match. */
-  private static Camera.Opener addBackups(
-      Camera.Opener primary, List<CameraInput> inputs, VideoFormat format) throws IOException {
+  private static BackupOpener addBackups(
+      BackupOpener primary, List<CameraInput> inputs, VideoFormat format) throws IOException {
     if (inputs.isEmpty()) {
       return primary;
     }
-    Camera.Opener backup =
+    BackupOpener backup =
         addBackups(
             FfmpegCamera.prepareBackup(inputs.get(0), format),
             inputs.subList(1, inputs.size()),
             format);
-    return () -> new FailoverCamera(primary.openCamera(), backup, FailoverCamera.DEFAULT_TIMEOUT);
+    return framesPerSecond ->
+        new FailoverCamera(
+            primary.openCamera(framesPerSecond), backup, FailoverCamera.DEFAULT_TIMEOUT);
   }
 
   private List<Integer> getRenditionKbps() {

@@ -30,11 +30,16 @@ final class DrainOptions {
    * Waits until the spool is sent.
    *
    * @param retryCommand the command that sends what is left after a timeout
-   * @throws IOException unless all its video was saved
+   * @param discardedFrameCount the captured frames that did not reach the spool
+   * @throws IOException unless all video was saved
    */
-  void drainSpool(PublisherClient publisher, String spool, String retryCommand) throws IOException {
-    if (!publisher.awaitDrained(getTimeout())) {
-      throw new IOException(
+  void drainSpool(
+      PublisherClient publisher, String spool, String retryCommand, long discardedFrameCount)
+      throws IOException {
+    List<String> problems = new ArrayList<>();
+    boolean drained = publisher.awaitDrained(getTimeout());
+    if (!drained) {
+      problems.add(
           "the origin did not acknowledge all segments within %d s; they stay in %s for '%s'"
               .formatted(timeoutSeconds, spool, retryCommand));
     }
@@ -42,11 +47,15 @@ final class DrainOptions {
     publisher
         .getDiscardCounts()
         .forEach((reason, count) -> discards.add(count + " (" + reason + ")"));
-    List<String> problems = new ArrayList<>();
+    if (discardedFrameCount > 0) {
+      problems.add(
+          "discarded frames: %d (a backup replaced them, or this host was too slow)"
+              .formatted(discardedFrameCount));
+    }
     if (!discards.isEmpty()) {
       problems.add("discarded segments: " + String.join(", ", discards));
     }
-    if (publisher.getWithheldCount() > 0) {
+    if (drained && publisher.getWithheldCount() > 0) {
       publisher.awaitReported();
       problems.add(
           "%d segment(s) are withheld in %s for 'spool publish' or 'spool discard'"

@@ -1,6 +1,9 @@
 package org.gareplay.cli;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.gareplay.cli.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,6 +54,8 @@ public final class Main {
           ProfileCommand.class,
           HelpCommand.class);
 
+  private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -68,7 +73,15 @@ public final class Main {
       System.err.println("gareplay: cannot write to standard output");
       exitCode = ErrorHandler.EXIT_BAD_INPUT;
     }
+    EXIT_CODE.complete(exitCode);
     System.exit(exitCode);
+  }
+
+  /** For a shutdown hook: ends the process with the command's exit code, not the signal's. */
+  static void haltAfterCommand(Duration timeout) {
+    EXIT_CODE.completeOnTimeout(
+        ErrorHandler.EXIT_BAD_INPUT, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    Runtime.getRuntime().halt(EXIT_CODE.join());
   }
 
   /** Returns the command tree with its error handling. Tests can redirect its output. */

@@ -2,6 +2,7 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -15,6 +16,8 @@ import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,7 +32,10 @@ import picocli.CommandLine.Spec;
       "Prints one JSON line for each segment that the origin has saved."
     })
 final class PublishCommand implements Callable<Integer> {
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 3;
+  private static final Logger LOGGER = LoggerFactory.getLogger(PublishCommand.class);
+
+  /** Covers the report of withheld segments and the spool's last fsync. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
   @Spec private CommandSpec spec;
   @Mixin private DeploymentOptions deployment;
@@ -61,6 +67,7 @@ final class PublishCommand implements Callable<Integer> {
       description = "Stop after this many segments.")
   private int maxSegmentCount = Integer.MAX_VALUE;
 
+  private final CountDownLatch captureEnded = new CountDownLatch(1);
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopping;
 
@@ -69,7 +76,8 @@ final class PublishCommand implements Callable<Integer> {
     checkOptions();
     String stream = spool.getStream();
     VenueFile venue = deployment.readVenue();
-    Path spoolDirectory = spool.findDirectory(deployment);
+    Path spoolDirectory =
+        drainOnly ? spool.findExistingDirectory(deployment) : spool.findDirectory(deployment);
     try (SegmentPrinter printer = new SegmentPrinter(stream, spec.commandLine().getOut());
         Camera camera = source.openCamera();
         PublisherClient publisher =
@@ -87,11 +95,17 @@ final class PublishCommand implements Callable<Integer> {
           captureSegments(camera, publisher);
         } catch (IOException e) {
           // The video before the failure is still saved.
+          captureEnded.countDown();
           publisher.awaitDrained(drain.getTimeout());
           throw e;
         }
       }
-      drain.drainSpool(publisher, spoolDirectory.toString(), "publish --drain");
+      captureEnded.countDown();
+      drain.drainSpool(
+          publisher,
+          spoolDirectory.toString(),
+          "publish --drain",
+          camera == null ? 0 : camera.getDiscardedVideo().frameCount());
     } finally {
       finished.countDown();
     }
@@ -130,23 +144,31 @@ final class PublishCommand implements Callable<Integer> {
         last = stopping || segmentCount == maxSegmentCount;
       }
       publisher.setOnBackup(camera.isOnBackup());
-      publisher.setSkippedMs(camera.getSkippedMs());
+      publisher.setSkippedMs(
+          camera.getSkippedMs() + camera.getDiscardedVideo().durationUs() / 1000);
       publisher.addChunk(
           chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
     }
   }
 
   /**
-   * Ends the feed with the open segment, which then gets a short time to be saved. A short segment
+   * Ends the feed with the open segment, and the process as if the input had ended. A short segment
    * ends by itself; closing the camera ends a long one.
    */
   private void stopCapture(Camera camera) {
+    if (finished.getCount() == 0) {
+      return;
+    }
     stopping = true;
+    LOGGER
+        .atInfo()
+        .addKeyValue("drain_timeout_s", drain.getTimeout().toSeconds())
+        .log("stopping once the spool is sent");
     try {
-      if (!finished.await(2L * Packager.MAX_CHUNK_MS, TimeUnit.MILLISECONDS)) {
+      if (!captureEnded.await(2L * Packager.MAX_CHUNK_MS, TimeUnit.MILLISECONDS)) {
         camera.close();
-        var unused = finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       }
+      Main.haltAfterCommand(drain.getTimeout().plus(CLOSE_TIMEOUT));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -39,7 +39,7 @@ final class SpoolCommand {
       throws IOException {
     drain.checkOptions();
     if (!spool.isInOrigin()) {
-      Path directory = findExistingDirectory(deployment, spool);
+      Path directory = spool.findExistingDirectory(deployment);
       releaseSpool(deployment, spool, directory, drain, directory.toString());
       return;
     }
@@ -70,7 +70,7 @@ final class SpoolCommand {
         PublisherClient publisher =
             PublisherClient.startRelease(
                 venue, deployment.getKeys(), spool.getStream(), directory, printer::printSegment)) {
-      drain.drainSpool(publisher, location, "spool publish");
+      drain.drainSpool(publisher, location, "spool publish", /* discardedFrameCount= */ 0);
       warnUnlessReported(publisher.awaitReported());
     }
   }
@@ -87,7 +87,7 @@ final class SpoolCommand {
     }
     VenueFile venue = deployment.readVenue();
     String stream = spool.getStream();
-    Path directory = findExistingDirectory(deployment, spool);
+    Path directory = spool.findExistingDirectory(deployment);
     printDiscardCount(directory.toString(), WithheldFiles.deleteFiles(directory));
     warnUnlessReported(
         PublisherClient.reportNoneWithheld(
@@ -123,15 +123,6 @@ final class SpoolCommand {
       DeploymentOptions deployment, SpoolOptions spool) throws IOException {
     return new WithheldFeedClient(
         new OriginApiClient(deployment.readVenue(), deployment.getKeys()), spool.getStream());
-  }
-
-  private static Path findExistingDirectory(DeploymentOptions deployment, SpoolOptions spool)
-      throws IOException {
-    Path directory = spool.findDirectory(deployment);
-    if (!Files.isDirectory(directory)) {
-      throw new IOException("spool " + directory + " does not exist; pass --stream or --spool");
-    }
-    return directory;
   }
 
   private void warnUnlessReported(boolean reported) {

@@ -35,6 +35,14 @@ final class SpoolOptions {
     return directory == null && Directory.FAN_CAMERA_NAME.matcher(stream).matches();
   }
 
+  Path findExistingDirectory(DeploymentOptions deployment) throws IOException {
+    Path path = findDirectory(deployment);
+    if (!SpoolPaths.isSpool(path)) {
+      throw new IOException("spool " + path + " does not exist; pass --stream or --spool");
+    }
+    return path;
+  }
+
   Path findDirectory(DeploymentOptions deployment) throws IOException {
     return directory != null
         ? directory

@@ -8,8 +8,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PublishSourceTest {
@@ -120,6 +124,33 @@ class PublishSourceTest {
       assertThat(result.get().output()).hasLineCount(40);
     } finally {
       web.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldExitAfterSigtermWithZeroOnlyIfAllVideoIsSaved(boolean saved) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(listArguments("--built-in", "--drain-timeout-s=" + (saved ? 60 : 1))));
+    Path log = directory.resolve("publish.log");
+    Process publisher = new ProcessBuilder(command).redirectError(log.toFile()).start();
+    try {
+      assertThat(publisher.inputReader(StandardCharsets.UTF_8).readLine()).contains("live");
+      if (!saved) {
+        server.close();
+      }
+      publisher.toHandle().destroy();
+
+      assertThat(publisher.waitFor()).as(Files.readString(log)).isEqualTo(saved ? 0 : 2);
+      assertThat(Files.readString(log).contains("they stay in")).isEqualTo(!saved);
+    } finally {
+      publisher.destroyForcibly();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.gareplay.cli.TestDeployment.Result;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
@@ -11,9 +12,11 @@ import org.gareplay.server.origin.entry.RecordingChange;
 import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.runtime.OriginReplica;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpoolCommandTest {
   @TempDir Path directory;
@@ -52,6 +55,38 @@ class SpoolCommandTest {
       assertThat(deployment.runCommand("status").output()).doesNotContain("withheld");
       assertThat(deployment.runCommand("publish", "--drain").exitCode()).isZero();
       assertThat(server.getReplica().getStatus().segmentCount()).isEqualTo(expectedCount);
+    }
+  }
+
+  @Test
+  void shouldRefuseToDrainASpoolThatDoesNotExist() throws Exception {
+    TestDeployment deployment = new TestDeployment(directory);
+    for (String option : List.of("--stream=mistyped", "--spool=" + directory)) {
+      Result drained = deployment.runCommand("publish", "--drain", option);
+
+      assertThat(drained.exitCode()).isEqualTo(2);
+      assertThat(drained.error()).contains("does not exist");
+    }
+    assertThat(directory.resolve("spool")).doesNotExist();
+  }
+
+  /** The offsets lie in the first chunk's length, in that chunk, and in the last chunk. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, -1})
+  void shouldReportTheVideoOfACorruptSpoolFile(int offset) throws Exception {
+    TestDeployment deployment = new TestDeployment(directory);
+    deployment.runCommand(
+        "publish", "--built-in", "--segment-ms=400", "--segments=1", "--drain-timeout-s=1");
+    Path file = directory.resolve("spool/live/0000000000000000.spool");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Math.floorMod(offset, bytes.length)] ^= 1;
+    Files.write(file, bytes);
+    try (OriginServer server = deployment.startOrigin(directory.resolve("data"))) {
+      Result drained = deployment.runCommand("publish", "--drain");
+
+      assertThat(drained.exitCode()).isEqualTo(2);
+      assertThat(drained.error()).contains("1 (the spool file was torn or corrupt)");
+      assertThat(server.getReplica().getStatus().segmentCount()).isEqualTo(offset < 0 ? 1 : 0);
     }
   }
 

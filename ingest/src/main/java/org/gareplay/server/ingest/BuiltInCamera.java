@@ -76,6 +76,13 @@ public final class BuiltInCamera implements Camera {
   }
 
   @Override
+  public ChunkTiming getTiming() {
+    return pacer == null
+        ? Camera.super.getTiming()
+        : ChunkTiming.createContinuous(pacer.getDueNs());
+  }
+
+  @Override
   public void close() {
     closed = true;
   }

@@ -15,6 +15,21 @@ public interface Camera extends Closeable {
 
   StreamFormat getFormat();
 
+  /** Returns the frame rate of the latest chunk, or 0 if it is unknown. */
+  default int getFramesPerSecond() {
+    return 0;
+  }
+
+  /** Returns the timing of the chunk that {@link #readChunk} has just returned. */
+  default ChunkTiming getTiming() {
+    return ChunkTiming.createContinuous(System.nanoTime());
+  }
+
+  /** Returns the video so far that this camera has received, and will never return. */
+  default DiscardedVideo getDiscardedVideo() {
+    return DiscardedVideo.NONE;
+  }
+
   /** Returns whether more chunks may follow the empty chunk that has just closed a segment. */
   default boolean canResume() {
     return false;
@@ -33,8 +48,9 @@ public interface Camera extends Closeable {
   }
 
   /**
-   * Returns the duration of the live video and sound lost so far that the origin cannot find in the
-   * chunks' capture times: gaps that a source's buffer hides, changes of tracks, and any sound.
+   * Returns the duration of the live video and sound lost so far at the source that the origin
+   * cannot find in the chunks' capture times: gaps that a source's buffer or a repeated picture
+   * hides, changes of tracks, and any sound.
    */
   default long getSkippedMs() {
     return 0;

@@ -35,6 +35,8 @@ public record CameraInput(
     Duration stallTimeout,
     boolean multicast) {
   public static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(3);
+  public static final String NO_MULTICAST_GROUP =
+      "--multicast needs a udp:// or rtp:// URL with a multicast address";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CameraInput.class);
   private static final List<String> LISTENER_SCHEMES = List.of("rtmp", "srt", "tcp");
@@ -106,8 +108,7 @@ public record CameraInput(
       throw new InvalidVideoException("--listen needs an rtmp://, srt:// or tcp:// URL");
     }
     if (multicast && !isMulticastGroup(location)) {
-      throw new InvalidVideoException(
-          "--multicast needs a udp:// or rtp:// URL with a multicast address");
+      throw new InvalidVideoException(NO_MULTICAST_GROUP);
     }
     List<String> options = ffmpegFormat == null ? List.of() : List.of("-f", ffmpegFormat);
     File file = new File(location);

@@ -56,6 +56,7 @@ final class Decoder implements AutoCloseable {
   private final OverlapFilter overlap = new OverlapFilter();
   private final CaptionQueue captions = new CaptionQueue();
   private final DamageDetector damage = new DamageDetector();
+  private final WaitTimer waitTimer = new WaitTimer(System::nanoTime);
 
   /** Null before the first part, and between two parts. */
   private @Nullable Part part;
@@ -414,13 +415,13 @@ final class Decoder implements AutoCloseable {
   private DecoderLog.@Nullable Event takeEvent(DecoderProcess decoder) throws IOException {
     Duration limit =
         Objects.requireNonNullElse(getPictureTimeout(), Duration.ofNanos(Long.MAX_VALUE));
-    long startNs = System.nanoTime();
+    long startNs = waitTimer.getTotalNs();
     try {
-      return decoder.takeEvent(limit.toNanos() - waitedNs);
+      return waitTimer.awaitResult(decoder::takeEvent, limit.toNanos() - waitedNs);
     } catch (TimeoutException e) {
       throw createTimeoutError(input, limit);
     } finally {
-      long elapsedNs = System.nanoTime() - startNs;
+      long elapsedNs = waitTimer.getTotalNs() - startNs;
       waitedNs += elapsedNs;
       frameWaitNs += elapsedNs;
     }
@@ -561,10 +562,10 @@ final class Decoder implements AutoCloseable {
     }
   }
 
-  /** A live source goes on with silence, because a new connection would interrupt its video. */
+  /** A live source or a backup goes on with silence, because a failure would stop its video. */
   private void reportMissingAudio(String part) throws InvalidVideoException {
     String problem = input.name() + " lacks the selected audio " + part;
-    if (stallTimeout == null) {
+    if (stallTimeout == null && !input.backup()) {
       throw new InvalidVideoException(problem);
     }
     reportSilence(problem);

@@ -2,7 +2,9 @@ package org.gareplay.server.ingest;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Packager;
@@ -12,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a backup camera while the primary one is silent, and returns to the primary at its next key
- * frame. It ends when the primary ends.
+ * Opens a backup camera while the primary one is silent, and switches once the backup has video. It
+ * returns at the primary's first key frame that was captured after the backup's last returned
+ * picture, and counts the primary's video before that as discarded. It ends when the primary ends.
  */
 public final class FailoverCamera implements Camera {
   /** Longer than a live source's wait for absent audio. */
@@ -22,25 +25,62 @@ public final class FailoverCamera implements Camera {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverCamera.class);
   private static final int QUEUE_LENGTH = 16;
 
-  private record Delivery(Camera source, CaptureChunk chunk, boolean startsGroup, boolean last) {}
+  /** Exceeds the video that a pipeline holds, which it returns when its connection fails. */
+  private static final int MAX_PIPELINE_MS = 1000;
+
+  /** Less than a frame: the error of two cameras' capture times. */
+  private static final long MAX_OVERLAP_NS = 15_000_000;
+
+  /** Starts a backup camera. */
+  public interface BackupOpener {
+    /** {@code framesPerSecond} is the rate of the earlier inputs' output, or 0 if unknown. */
+    Camera openCamera(int framesPerSecond) throws IOException;
+  }
+
+  /** {@code groupEndMs} is the position of the chunk's end in its group of pictures. */
+  private record Delivery(
+      Camera source,
+      CaptureChunk chunk,
+      ChunkTiming timing,
+      int framesPerSecond,
+      boolean startsGroup,
+      int groupEndMs,
+      boolean last) {}
 
   private final Camera primary;
-  private final Opener backupOpener;
+  private final BackupOpener backupOpener;
   private final Duration timeout;
   private final Channel<Delivery> deliveries = new Channel<>(QUEUE_LENGTH);
+  private final WaitTimer waitTimer = new WaitTimer(System::nanoTime);
+
+  /** The chunks to return next. */
+  private final Deque<Delivery> output = new ArrayDeque<>();
+
+  /** The backup's chunks that end after {@link #expectedReturnNs}. */
+  private final Deque<Delivery> heldChunks = new ArrayDeque<>();
+
   private volatile @Nullable IOException primaryFailure;
   private volatile @Nullable Camera backup;
+  private volatile DiscardedVideo discardedVideo = DiscardedVideo.NONE;
+  private volatile long closedBackupsSkippedMs;
+  private boolean onBackup;
   private boolean closed;
-  private boolean lastDelivered;
+  private boolean ended;
 
-  /** The last returned chunk, unless it closed its segment. */
-  private @Nullable CaptureChunk openChunk;
+  /** The primary's video since the backup was opened. */
+  private int resumedMs;
 
-  /** The primary's first chunk after its return, while the backup's segment is being closed. */
-  private @Nullable CaptureChunk deferredChunk;
+  /** The capture time of the primary's next key frame, while it delivers in real time. */
+  private @Nullable Long expectedReturnNs;
+
+  /** The end of the backup's last returned chunk that was no slate. */
+  private @Nullable Long backupEndNs;
+
+  private @Nullable Delivery queued;
+  private @Nullable Delivery returned;
 
   /** Both cameras must have the same format. */
-  public FailoverCamera(Camera primary, Opener backupOpener, Duration timeout) {
+  public FailoverCamera(Camera primary, BackupOpener backupOpener, Duration timeout) {
     this.primary = primary;
     this.backupOpener = backupOpener;
     this.timeout = timeout;
@@ -53,38 +93,61 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
+  public int getFramesPerSecond() {
+    return returned == null ? primary.getFramesPerSecond() : returned.framesPerSecond();
+  }
+
+  @Override
+  public ChunkTiming getTiming() {
+    return returned == null ? Camera.super.getTiming() : returned.timing();
+  }
+
+  @Override
   public boolean canResume() {
-    return backup != null || primary.canResume();
+    return !output.isEmpty() || backup != null || primary.canResume();
   }
 
   @Override
   public boolean isOnBackup() {
-    return backup != null;
+    return onBackup;
   }
 
   @Override
-  public long getSkippedMs() {
-    return primary.getSkippedMs();
+  public synchronized long getSkippedMs() {
+    Camera camera = backup;
+    return primary.getSkippedMs()
+        + closedBackupsSkippedMs
+        + (camera == null ? 0 : camera.getSkippedMs());
+  }
+
+  @Override
+  public synchronized DiscardedVideo getDiscardedVideo() {
+    Camera camera = backup;
+    return discardedVideo
+        .addVideo(primary.getDiscardedVideo())
+        .addVideo(camera == null ? DiscardedVideo.NONE : camera.getDiscardedVideo());
   }
 
   @Override
   public boolean hasEnded() {
-    return lastDelivered && deferredChunk == null;
+    return returned != null && returned.last() && returned.source() == primary;
   }
 
   @Override
   public @Nullable CaptureChunk readChunk() throws IOException {
-    CaptureChunk chunk = deferredChunk;
-    deferredChunk = null;
-    if (chunk == null) {
-      chunk = takeChunk();
+    while (output.isEmpty() && !ended) {
+      takeDelivery();
+    }
+    Delivery next = output.poll();
+    if (next != null) {
+      returned = next;
+      return next.chunk();
     }
     IOException failure = primaryFailure;
-    if (chunk == null && failure != null) {
+    if (failure != null) {
       throw failure;
     }
-    openChunk = chunk == null || chunk.isEndOfSegment() ? null : chunk;
-    return chunk;
+    return null;
   }
 
   @Override
@@ -95,39 +158,130 @@ public final class FailoverCamera implements Camera {
     closeBackup();
   }
 
-  private @Nullable CaptureChunk takeChunk() throws IOException {
-    while (true) {
-      Camera active = Objects.requireNonNullElse(backup, primary);
-      Delivery delivery;
-      try {
-        delivery = deliveries.takeItem(active == primary ? timeout.toNanos() : Long.MAX_VALUE);
-      } catch (TimeoutException e) {
-        openBackup();
-        if (openChunk != null) {
-          return Packager.createClosingChunk(openChunk);
-        }
-        continue;
+  private void takeDelivery() throws IOException {
+    Delivery delivery;
+    try {
+      delivery = waitTimer.awaitResult(deliveries::takeItem, timeout.toNanos());
+    } catch (TimeoutException e) {
+      expectedReturnNs = null;
+      releaseHeldChunks();
+      openBackup();
+      return;
+    }
+    if (delivery == null) {
+      ended = true;
+      closeSegment();
+    } else if (delivery.source() == primary) {
+      handlePrimaryChunk(delivery);
+    } else if (delivery.source() == backup) {
+      if (!onBackup) {
+        LOGGER.warn("no video; switching to the backup input");
+        onBackup = true;
       }
-      if (delivery == null) {
-        return openChunk == null ? null : Packager.createClosingChunk(openChunk);
-      }
-      lastDelivered = delivery.source() == primary && delivery.last();
-      if (delivery.source() == active) {
-        return delivery.chunk();
-      }
-      if (delivery.source() == primary && delivery.startsGroup()) {
-        closeBackup();
-        LOGGER.info("switched back from the backup input");
-        deferredChunk = openChunk == null ? null : delivery.chunk();
-        return openChunk == null ? delivery.chunk() : Packager.createClosingChunk(openChunk);
-      }
+      heldChunks.add(delivery);
+      releaseHeldChunks();
     }
   }
 
+  private void handlePrimaryChunk(Delivery delivery) {
+    int durationMs = delivery.chunk().getDurationMs();
+    if (!onBackup) {
+      queueChunk(delivery);
+      resumedMs = Math.min(MAX_PIPELINE_MS, resumedMs + durationMs);
+      if (resumedMs == MAX_PIPELINE_MS) {
+        closeBackup();
+      }
+      return;
+    }
+    long endNs = delivery.timing().endNs();
+    long lagNs = backupEndNs == null ? Long.MIN_VALUE / 2 : backupEndNs - endNs;
+    if (delivery.startsGroup() && lagNs + toNanos(durationMs) <= MAX_OVERLAP_NS) {
+      closeBackup();
+      LOGGER.info("switched back from the backup input");
+      onBackup = false;
+      heldChunks.clear();
+      backupEndNs = null;
+      expectedReturnNs = null;
+      queueChunk(delivery);
+      return;
+    }
+    countDiscardedChunk(delivery);
+    long remainingNs = toNanos(getFormat().gopMs() - delivery.groupEndMs());
+    boolean live = lagNs < toNanos(MAX_PIPELINE_MS) && lagNs <= remainingNs + MAX_OVERLAP_NS;
+    expectedReturnNs = live && durationMs > 0 ? endNs + remainingNs : null;
+    releaseHeldChunks();
+  }
+
+  private synchronized void countDiscardedChunk(Delivery delivery) {
+    long durationMs = delivery.chunk().getDurationMs();
+    discardedVideo =
+        discardedVideo.addVideo(
+            new DiscardedVideo(
+                Math.round(durationMs * delivery.framesPerSecond() / 1000.0), 1000 * durationMs));
+  }
+
+  /** Holds what the primary is about to replace, unless its key frame is overdue. */
+  private void releaseHeldChunks() {
+    while (!heldChunks.isEmpty()) {
+      ChunkTiming timing = heldChunks.getFirst().timing();
+      if (!timing.slate()) {
+        if (expectedReturnNs != null
+            && timing.endNs() - expectedReturnNs > MAX_OVERLAP_NS
+            && heldChunks.getLast().timing().endNs() - expectedReturnNs
+                < toNanos(MAX_PIPELINE_MS + Packager.MAX_CHUNK_MS)) {
+          return;
+        }
+        backupEndNs = timing.endNs();
+      }
+      queueChunk(heldChunks.removeFirst());
+    }
+  }
+
+  private void queueChunk(Delivery delivery) {
+    Delivery next = delivery;
+    if (queued != null && queued.source() != delivery.source()) {
+      closeSegment();
+      next =
+          replaceChunk(
+              delivery, delivery.chunk(), delivery.timing().withDiscontinuousStart(), next.last());
+    }
+    queued = next;
+    output.add(next);
+  }
+
+  private void closeSegment() {
+    if (queued != null && !queued.chunk().isEndOfSegment()) {
+      queued =
+          replaceChunk(
+              queued,
+              Packager.createClosingChunk(queued.chunk()),
+              new ChunkTiming(queued.timing().endNs(), null, queued.timing().slate()),
+              /* last= */ false);
+      output.add(queued);
+    }
+  }
+
+  private static Delivery replaceChunk(
+      Delivery delivery, CaptureChunk chunk, ChunkTiming timing, boolean last) {
+    return new Delivery(
+        delivery.source(),
+        chunk,
+        timing,
+        delivery.framesPerSecond(),
+        delivery.startsGroup(),
+        delivery.groupEndMs(),
+        last);
+  }
+
+  private static long toNanos(int durationMs) {
+    return TimeUnit.MILLISECONDS.toNanos(durationMs);
+  }
+
   private synchronized void openBackup() throws IOException {
-    if (!closed) {
-      LOGGER.warn("no video; switching to the backup input");
-      Camera camera = backupOpener.openCamera();
+    resumedMs = 0;
+    if (!closed && backup == null) {
+      LOGGER.warn("no video; opening the backup input");
+      Camera camera = backupOpener.openCamera(primary.getFramesPerSecond());
       backup = camera;
       startReader(camera);
     }
@@ -137,6 +291,8 @@ public final class FailoverCamera implements Camera {
     Camera camera = backup;
     backup = null;
     if (camera != null) {
+      closedBackupsSkippedMs += camera.getSkippedMs();
+      discardedVideo = discardedVideo.addVideo(camera.getDiscardedVideo());
       camera.close();
     }
   }
@@ -151,14 +307,19 @@ public final class FailoverCamera implements Camera {
     // A shorter chunk is the remainder of a stalled connection.
     int fullChunkMs = Math.min(Packager.MAX_CHUNK_MS, source.getFormat().segmentMs());
     boolean segmentStart = true;
+    int groupEndMs = 0;
     try {
       for (CaptureChunk chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
         boolean startsGroup = segmentStart && chunk.keyFrame();
+        groupEndMs = (startsGroup ? 0 : groupEndMs) + chunk.getDurationMs();
         deliveries.addItem(
             new Delivery(
                 source,
                 chunk,
+                source.getTiming(),
+                source.getFramesPerSecond(),
                 startsGroup && chunk.getDurationMs() == fullChunkMs,
+                groupEndMs,
                 source.hasEnded()));
         segmentStart = chunk.isEndOfSegment();
       }

@@ -66,6 +66,9 @@ public final class FfmpegCamera implements Camera {
   /** Whether no chunk has followed a change of tracks in a source without a buffer. */
   private boolean changingTracks;
 
+  private DiscardedVideo discardedVideo = DiscardedVideo.NONE;
+  private ChunkTiming timing = ChunkTiming.createContinuous(System.nanoTime());
+  private volatile int framesPerSecond;
   private long latestChunkNs;
   private boolean chunkReturned;
   private int failedDownloadCount;
@@ -80,6 +83,7 @@ public final class FfmpegCamera implements Camera {
       throws IOException {
     this.input = input;
     connection = input;
+    framesPerSecond = input.framesPerSecond();
     this.format = format;
     this.repetition = repetition;
     listener =
@@ -100,12 +104,8 @@ public final class FfmpegCamera implements Camera {
    * @throws InvalidVideoException if the input is a missing file or one without video
    */
   public static Opener prepareInput(CameraInput input, VideoFormat format) throws IOException {
-    return prepareInput(input, format, input.loop() ? Repetition.AFTER_END : Repetition.NEVER);
-  }
-
-  private static Opener prepareInput(CameraInput input, VideoFormat format, Repetition repetition)
-      throws IOException {
-    Input resolved = input.resolveInput().withRepetition(repetition != Repetition.NEVER);
+    Input resolved = input.resolveInput().withRepetition(input.loop());
+    Repetition repetition = input.loop() ? Repetition.AFTER_END : Repetition.NEVER;
     return () -> new FfmpegCamera(resolved, input.findRtmpListenerUrl(), format, repetition);
   }
 
@@ -113,8 +113,15 @@ public final class FfmpegCamera implements Camera {
    * Like {@link #prepareInput}, for a camera that never ends: a recording repeats, and a failure is
    * silence.
    */
-  public static Opener prepareBackup(CameraInput input, VideoFormat format) throws IOException {
-    return prepareInput(input, format, Repetition.AFTER_END_OR_FAILURE);
+  public static FailoverCamera.BackupOpener prepareBackup(CameraInput input, VideoFormat format)
+      throws IOException {
+    Input resolved = input.resolveInput().withRepetition(true);
+    return framesPerSecond ->
+        new FfmpegCamera(
+            resolved.toBackup(framesPerSecond),
+            input.findRtmpListenerUrl(),
+            format,
+            Repetition.AFTER_END_OR_FAILURE);
   }
 
   /**
@@ -146,6 +153,21 @@ public final class FfmpegCamera implements Camera {
   }
 
   @Override
+  public synchronized DiscardedVideo getDiscardedVideo() {
+    return discardedVideo.addVideo(pipeline.getDiscardedVideo());
+  }
+
+  @Override
+  public int getFramesPerSecond() {
+    return framesPerSecond;
+  }
+
+  @Override
+  public ChunkTiming getTiming() {
+    return timing;
+  }
+
+  @Override
   public StreamFormat getFormat() {
     return format.stream();
   }
@@ -163,8 +185,11 @@ public final class FfmpegCamera implements Camera {
         if (chunk != null
             && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
           reportRecovery();
+          boolean first = !chunkReturned;
           recordChunk(chunk);
-          return paceChunk(chunk, decoder);
+          paceChunk(chunk, decoder);
+          timing = dateChunk(chunk, first);
+          return chunk;
         }
         if (isFinite()) {
           checkDownload(decoder);
@@ -221,17 +246,37 @@ public final class FfmpegCamera implements Camera {
     changingTracks = false;
     latestChunkNs = nowNs;
     chunkReturned = true;
+    framesPerSecond = pipeline.getFramesPerSecond();
   }
 
-  private @Nullable CaptureChunk paceChunk(CaptureChunk chunk, Decoder decoder) throws IOException {
-    // The backlog of a segmented source is its jitter buffer.
-    SourceDescription source = decoder.getSource();
-    boolean buffered = source.isSegmented() || source.getFragmentUs() > MAX_UNBUFFERED_FRAGMENT_US;
+  /** The backlog of a segmented source is its jitter buffer. */
+  private boolean isBuffered() {
+    SourceDescription source = pipeline.getDecoder().getSource();
+    return source.isSegmented() || source.getFragmentUs() > MAX_UNBUFFERED_FRAGMENT_US;
+  }
+
+  private void paceChunk(CaptureChunk chunk, Decoder decoder) throws IOException {
+    boolean buffered = isBuffered();
     if (buffered && !isFinite() && !decoder.hasEnded()) {
       Pacer.sleepUntil(pacer.scheduleChunk(System.nanoTime(), chunk.getDurationMs(), buffered));
-      return chunk;
+    } else {
+      pacer.awaitCapture(chunk, buffered || isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
     }
-    return pacer.awaitCapture(chunk, buffered || isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
+  }
+
+  /** A recording or a buffered source counts as captured when it is due. */
+  private ChunkTiming dateChunk(CaptureChunk chunk, boolean first) {
+    CaptureClock clock = pipeline.getClock();
+    clock.setPaced(isFinite() || isBuffered());
+    ChunkTiming arrival = clock.takeTiming(chunk.getDurationMs());
+    if (!isFinite()) {
+      return isBuffered() ? arrival.withEnd(pacer.getDueNs()) : arrival;
+    }
+    if (input.backup()) {
+      return ChunkTiming.createSlate(pacer.getDueNs(), chunk.getDurationMs());
+    }
+    ChunkTiming due = ChunkTiming.createContinuous(pacer.getDueNs());
+    return first ? due.withDiscontinuousStart() : due;
   }
 
   /** Fails instead of reconnecting, which would repeat the recording from its start. */
@@ -322,6 +367,7 @@ public final class FfmpegCamera implements Camera {
         return false;
       }
       lostUs += pipeline.getLostUs();
+      discardedVideo = getDiscardedVideo();
       pipeline = startPipeline();
     }
     openedNs = System.nanoTime();

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param listening whether the source starts the connection, at any time
  * @param relayed whether a {@link Relay} can read the URL as one stream of bytes
  * @param repeated whether a recording is played again after its end
+ * @param backup whether it replaces another input, so that it may lack the selected audio
+ * @param framesPerSecond the output's frame rate, or 0 for the source's
  * @param videoEndUs the timestamp at which a file's headers end its picture, or 0
  */
 record Input(
@@ -48,6 +50,8 @@ record Input(
     boolean listening,
     boolean relayed,
     boolean repeated,
+    boolean backup,
+    int framesPerSecond,
     long videoEndUs) {
   static final String STANDARD_INPUT_URL = "pipe:0";
   static final String FIRST_VIDEO = "0:V:0";
@@ -182,6 +186,14 @@ record Input(
     return change(builder -> builder.repeated = repeating);
   }
 
+  Input toBackup(int outputFramesPerSecond) {
+    return change(
+        builder -> {
+          builder.backup = true;
+          builder.framesPerSecond = outputFramesPerSecond;
+        });
+  }
+
   Input withVideoEnd(long endUs) {
     return change(builder -> builder.videoEndUs = endUs);
   }
@@ -257,6 +269,8 @@ record Input(
     builder.listening = listening;
     builder.relayed = relayed;
     builder.repeated = repeated;
+    builder.backup = backup;
+    builder.framesPerSecond = framesPerSecond;
     builder.videoEndUs = videoEndUs;
     edit.accept(builder);
     return builder.build();
@@ -283,6 +297,8 @@ record Input(
     private boolean listening;
     private boolean relayed;
     private boolean repeated;
+    private boolean backup;
+    private int framesPerSecond;
     private long videoEndUs;
 
     Builder(String name, boolean trusted, String url, boolean live) {
@@ -310,6 +326,8 @@ record Input(
           listening,
           relayed,
           repeated,
+          backup,
+          framesPerSecond,
           videoEndUs);
     }
   }

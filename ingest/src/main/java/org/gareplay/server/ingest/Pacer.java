@@ -51,6 +51,11 @@ final class Pacer {
     return dueNs;
   }
 
+  /** Returns when the latest chunk was due. */
+  long getDueNs() {
+    return dueNs;
+  }
+
   boolean isAhead() {
     return started && dueNs - System.nanoTime() > 0;
   }

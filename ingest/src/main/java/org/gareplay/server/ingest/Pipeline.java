@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,9 @@ final class Pipeline implements AutoCloseable {
   private final CompletableFuture<@Nullable EncoderLadder> ladder = new CompletableFuture<>();
 
   private final CompletableFuture<@Nullable IOException> failure = new CompletableFuture<>();
+  private final AtomicReference<DiscardedVideo> discardedVideo =
+      new AtomicReference<>(DiscardedVideo.NONE);
+  private volatile int outputFramesPerSecond;
   private volatile boolean closed;
   private volatile boolean repeatingPicture;
   private @Nullable CaptureChunk nextChunk;
@@ -125,6 +129,20 @@ final class Pipeline implements AutoCloseable {
     return decoder;
   }
 
+  CaptureClock getClock() {
+    return synchroniser.getClock();
+  }
+
+  /** Returns the output's frame rate, or 0 before the first picture. */
+  int getFramesPerSecond() {
+    return outputFramesPerSecond;
+  }
+
+  /** Returns the pictures that were skipped because this host was too slow. */
+  DiscardedVideo getDiscardedVideo() {
+    return discardedVideo.get();
+  }
+
   /** Returns whether the input has ended after one picture, which the output repeats. */
   boolean isRepeatingPicture() {
     return repeatingPicture;
@@ -164,9 +182,14 @@ final class Pipeline implements AutoCloseable {
         parts.listRecordedParts(), synchroniser.getDiscardedSoundUs(), decoder.isDamaged());
   }
 
-  /** Returns what the chunks lack of a live input, beyond the gaps in its timestamps. */
+  /** Returns what the chunks lack of a live input, beyond the {@link RepeatFilter}'s count. */
   long getLostUs() {
-    return parts.getSkippedUs() + decoder.getLostSoundUs() + synchroniser.getLostSoundUs();
+    SourceDescription source = decoder.getSource();
+    long dropoutUs = source.isSegmented() || source.isUntimed() ? 0 : synchroniser.getDropoutUs();
+    return parts.getSkippedUs()
+        + dropoutUs
+        + decoder.getLostSoundUs()
+        + synchroniser.getLostSoundUs();
   }
 
   /** Waits for the chunk that {@link #readChunk} returns next. */
@@ -402,6 +425,8 @@ final class Pipeline implements AutoCloseable {
   private void addPicture(DecoderLog.Picture picture, byte[] bytes, long sourceTimeUs)
       throws IOException {
     if (isOverloaded(sourceTimeUs)) {
+      discardedVideo.accumulateAndGet(
+          new DiscardedVideo(1, picture.getNominalDurationUs()), DiscardedVideo::addVideo);
       if (synchroniser.skipPicture()) {
         LOGGER
             .atWarn()
@@ -424,7 +449,11 @@ final class Pipeline implements AutoCloseable {
       if (decoder.getSource().isRtp() && pictures.size() > 1) {
         inferFirstTimestamp();
       }
-      int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
+      int framesPerSecond =
+          input.framesPerSecond() > 0
+              ? input.framesPerSecond()
+              : findDeclaredRate().orElseGet(this::measureRate);
+      outputFramesPerSecond = framesPerSecond;
       EncodingPlan plan =
           EncodingPlan.createPlan(
               input, format, framesPerSecond, Runtime.getRuntime().availableProcessors());

@@ -3,6 +3,7 @@ package org.gareplay.server.ingest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class Synchroniser {
    */
   private static final long MIN_AUDIO_LEAD_US = 100_000;
 
+  /** A shorter gap or step of the timestamps is no discontinuity. */
+  private static final long MAX_CONTINUOUS_STEP_US = 100_000;
+
   /** Receives raw pictures. */
   interface PictureSink {
     void writePicture(byte[] picture) throws IOException;
@@ -60,6 +64,9 @@ final class Synchroniser {
 
   private final boolean live;
   private final AudioAligner audio;
+  private final CaptureClock clock = new CaptureClock();
+  private final AtomicLong dropoutUs = new AtomicLong();
+  private int previousRepeatCount;
   private volatile @Nullable Output output;
   private byte @Nullable [] previousPicture;
   private @Nullable FragmentTracker fragments;
@@ -148,6 +155,15 @@ final class Synchroniser {
     return audio.getLostUs();
   }
 
+  /** Returns for how long repeated pictures have replaced absent ones. */
+  long getDropoutUs() {
+    return dropoutUs.get();
+  }
+
+  CaptureClock getClock() {
+    return clock;
+  }
+
   void addAudio(long timestampUs, byte[] samples) throws IOException {
     Output started = previousPicture == null || partEnded ? null : output;
     if (fragments != null) {
@@ -170,6 +186,7 @@ final class Synchroniser {
   void addPicture(long timestampUs, byte[] picture) throws IOException {
     Output started = Objects.requireNonNull(output);
     VideoTimeline timeline = started.timeline();
+    long previousOffsetUs = previousPicture == null ? 0 : timeline.getOffsetUs();
     long leadUs = timestampUs - audio.getPendingStartUs(timestampUs);
     boolean soundLeads =
         (previousPicture == null || partEnded)
@@ -190,6 +207,7 @@ final class Synchroniser {
             : getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs);
     skipping = false;
     VideoTimeline.Placement placement = timeline.addPicture(timestampUs, maxGapUs);
+    datePicture(started, placement, previousOffsetUs);
     if (fragments != null) {
       fragments.addPicture(timeline.getEndUs());
     }
@@ -203,6 +221,24 @@ final class Synchroniser {
       started.pictures().writePicture(picture);
     }
     previousPicture = picture;
+  }
+
+  private void datePicture(
+      Output started, VideoTimeline.Placement placement, long previousOffsetUs) {
+    VideoTimeline timeline = started.timeline();
+    long frameUs = 1_000_000 / started.framesPerSecond();
+    long startUs = timeline.getEndUs() - (placement.included() ? frameUs : 0);
+    // A source with a low frame rate has repeats after every picture.
+    long gapUs = (placement.repeatCount() - previousRepeatCount) * frameUs;
+    if (previousPicture != null
+        && Math.abs(timeline.getOffsetUs() - previousOffsetUs) > MAX_CONTINUOUS_STEP_US) {
+      clock.addJump(startUs);
+    } else if (gapUs > MAX_CONTINUOUS_STEP_US) {
+      clock.addDropout(startUs - gapUs, startUs);
+      dropoutUs.addAndGet(gapUs);
+    }
+    previousRepeatCount = placement.repeatCount();
+    clock.addPicture(startUs, System.nanoTime() / 1000);
   }
 
   /** Cuts a picture's time out of both tracks. Returns whether the previous picture was kept. */

@@ -187,7 +187,7 @@ class HttpRecordingTest {
             FfmpegCamera.prepareBackup(
                     new CameraInput(server.getUrl("slate.m3u8"), null, false),
                     TestVideos.SMALL_FORMAT)
-                .openCamera()) {
+                .openCamera(0)) {
       assertThat(Recording.readSegments(camera.getFormat(), camera::readChunk, 3).getDurationMs())
           .isEqualTo(3000);
     }

@@ -51,7 +51,7 @@ class RepeatedUrlTest {
       try (Camera camera =
           loop
               ? FfmpegCamera.open(input, TestVideos.SMALL_FORMAT)
-              : FfmpegCamera.prepareBackup(input, TestVideos.SMALL_FORMAT).openCamera()) {
+              : FfmpegCamera.prepareBackup(input, TestVideos.SMALL_FORMAT).openCamera(0)) {
         Path segment = saveSegment(camera);
 
         assertThat(NumberedVideo.readFrameIndexes(segment)).hasSize(50);

@@ -396,25 +396,31 @@ final class VirtualCluster implements AutoCloseable {
 
   /** Starts another publisher, whose camera captures {@code segmentBytes} every 200 ms. */
   Node addPublisher(String stream, int segmentBytes) {
+    return addPublisher(stream, segmentBytes, 1);
+  }
+
+  Node addPublisher(String stream, int segmentBytes, int gopSegmentCount) {
     Node node = new Node(nodes.size());
     nodes.add(node);
-    StreamFormat keyFrameFormat = new StreamFormat(200, 200, List.of(4000));
-    node.nodePublisher =
-        new Publisher(stream, keyFrameFormat, replicaCount, node.id, node, node.disk);
+    StreamFormat nodeFormat = new StreamFormat(200, 200 * gopSegmentCount, List.of(4000));
+    node.nodePublisher = new Publisher(stream, nodeFormat, replicaCount, node.id, node, node.disk);
     startNode(node.id);
-    scheduleKeyFrame(node, segmentBytes);
+    scheduleSegment(node, segmentBytes, gopSegmentCount, 0);
     return node;
   }
 
-  private void scheduleKeyFrame(Node node, int segmentBytes) {
+  private void scheduleSegment(Node node, int segmentBytes, int gopSegmentCount, int index) {
     node.scheduleCall(
         nowUs + 200_000,
         () -> {
           byte[] bytes = new byte[segmentBytes];
           random.nextBytes(bytes);
-          CaptureChunk chunk = new CaptureChunk(Layers.createChunk(bytes, segmentBytes, 200, true));
+          CaptureChunk chunk =
+              new CaptureChunk(
+                  List.of(Layers.createChunk(bytes, segmentBytes, 200, true)),
+                  index % gopSegmentCount == 0);
           node.nodePublisher.addChunk(node.getLocalUs(), chunk, false, node.getLocalUs());
-          scheduleKeyFrame(node, segmentBytes);
+          scheduleSegment(node, segmentBytes, gopSegmentCount, index + 1);
         });
   }
 

@@ -196,6 +196,43 @@ class WithheldVideoTest extends ShortSegmentFixture {
   }
 
   @Test
+  void shouldSaveTheUnsentRestOfAGroupOfPicturesWhenItReleasesOlderVideo() {
+    setStopped(true);
+    recordOffline();
+    setStopped(false);
+    drainSpool();
+    cluster.capturing = true;
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(1500);
+    cluster.setIsolated(PUBLISHER, true);
+    cluster.advanceMs(2000);
+    cluster.capturing = false;
+    cluster.advanceMs(50);
+    releaseSpool();
+
+    assertThat(cluster.acknowledged)
+        .extracting(Manifest::sha256)
+        .containsExactlyInAnyOrderElementsOf(cluster.capturedHashes);
+  }
+
+  @Test
+  void shouldReportTheVideoThatAStandbyDiscardsForItsSupersededKeyFrame() {
+    VirtualCluster.Node standby = cluster.addPublisher("live", 2000, /* gopSegmentCount= */ 10);
+    cluster.advanceMs(2500);
+    assertThat(getStatus().dropped()).isEmpty();
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(3000);
+
+    long gapMs =
+        standby.manifests.get(0).capturedAtMs()
+            - cluster.acknowledged.get(cluster.acknowledged.size() - 1).capturedAtMs();
+    assertThat(gapMs).isGreaterThan(1000);
+    assertThat(getStatus().dropped())
+        .singleElement()
+        .satisfies(video -> assertThat(video.recentMs()).isBetween(gapMs - 400, gapMs));
+  }
+
+  @Test
   void shouldCountWithheldVideoThroughRestartsUntilItIsDeleted() {
     setStopped(true);
     recordOffline();

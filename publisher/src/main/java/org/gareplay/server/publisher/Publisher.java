@@ -69,6 +69,13 @@ public final class Publisher {
 
   private boolean onBackup;
   private long skippedMs;
+
+  /** The video that this run has discarded, unless an operator or another publisher replaced it. */
+  private long discardedMs;
+
+  /** Whether the key frame of the next segments was discarded while this was a standby. */
+  private boolean keyFrameSuperseded;
+
   private boolean mainCamera;
   private String spoolLocation = "";
   private long nextRecountUs;
@@ -116,6 +123,7 @@ public final class Publisher {
     suspends = new SuspendLog(host.getWallClockOffsetUs());
     receipts = new ReceiptFile(disk);
     spool = new Spool(disk, stream, receipts.getLatest().matchId(), releasing);
+    discardedMs = (long) spool.getDamagedCount() * format.segmentMs();
     previousRunId = spool.readRunId();
     link.addReceipt(receipts.getLatest());
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
@@ -144,7 +152,7 @@ public final class Publisher {
     this.onBackup = onBackup;
   }
 
-  /** Tells the operator how much video the camera's source has skipped in this run. */
+  /** Tells the operator how much video the camera has lost in this run. */
   public void setSkippedMs(long skippedMs) {
     this.skippedMs = skippedMs;
   }
@@ -211,6 +219,7 @@ public final class Publisher {
     diskFull = !spool.hasSpaceFor(chunk);
     overflowing = diskFull || (overflowing && !(atSegmentStart && chunk.keyFrame()));
     atSegmentStart = chunk.isEndOfSegment();
+    discardedMs += overflowing ? chunk.getDurationMs() : 0;
     if (!overflowing) {
       OriginMessage.CommitReceipt receipt = suspended ? suspendReceipt : receipts.getLatest();
       spool.appendChunk(
@@ -270,6 +279,7 @@ public final class Publisher {
         && isOldestSegment(acknowledgement.segmentToken())
         && spool.isOldestComplete()) {
       lastRefusalReason = "";
+      keyFrameSuperseded = false;
       spool.removeOldestSegment();
       continueWithNextSegment(nowUs);
       if (!runIdWritten && spool.writeRunId(publisherId)) {
@@ -309,6 +319,8 @@ public final class Publisher {
     if (action == Action.WITHHOLD) {
       spool.withholdOldestSegment();
     } else {
+      keyFrameSuperseded = standby || (keyFrameSuperseded && !spool.hasOldestKeyFrame());
+      discardedMs += keyFrameSuperseded && !standby ? format.segmentMs() : 0;
       spool.removeOldestSegment();
     }
     continueWithNextSegment(nowUs);
@@ -405,7 +417,7 @@ public final class Publisher {
     }
     return new PublisherReport(
         onBackup,
-        skippedMs,
+        skippedMs + discardedMs,
         mainCamera,
         spoolLocation,
         spool.getWithheldCount(),
@@ -423,6 +435,11 @@ public final class Publisher {
   /** Returns 0 before the first {@link #onTimer}. */
   public long getNextTimerUs() {
     return nextProbeUs;
+  }
+
+  /** Returns the number of segments that were torn or corrupt in the spool at the start. */
+  public int getDamagedSegmentCount() {
+    return spool.getDamagedCount();
   }
 
   /** Returns the number of segments that wait for an operator's decision. */

@@ -76,6 +76,15 @@ public final class PublisherClient implements AutoCloseable {
             runner.getDisk(),
             releasing);
     withheldCount = publisher.getWithheldSegmentCount();
+    int damagedCount = publisher.getDamagedSegmentCount();
+    if (damagedCount > 0) {
+      logger
+          .atWarn()
+          .addKeyValue("stream", stream)
+          .addKeyValue("segments", damagedCount)
+          .log("discarded the torn or corrupt part of spool files");
+      discardCountsByReason.put("the spool file was torn or corrupt", damagedCount);
+    }
   }
 
   /** Starts a publisher that keeps the stream's title. */

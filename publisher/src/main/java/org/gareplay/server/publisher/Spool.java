@@ -103,6 +103,7 @@ final class Spool {
   /** The match of the chunks whose format does not name one. */
   private final long receiptMatchId;
 
+  private int damagedCount;
   private long lastWithheldToken;
   private long nextFileNumber;
   private long endSequence;
@@ -116,19 +117,16 @@ final class Spool {
     this.receiptMatchId = receiptMatchId;
     this.disk = disk;
     this.stream = stream;
-    for (String name : disk.listFiles()) {
-      if (isSegmentFile(name)) {
-        nextFileNumber = HexFormat.fromHexDigitsToLong(name, 0, 16) + 1;
-        try {
-          if (releasing || !WithheldFiles.isWithheld(name)) {
-            recoverFile(name);
-          } else {
-            lastWithheldToken = readToken(name);
-          }
-        } catch (MalformedMessageException e) {
-          throw new StorageFormatException(
-              "spool file " + name + " is malformed: " + e.getMessage());
-        }
+    List<String> names = disk.listFiles().stream().filter(Spool::isSegmentFile).toList();
+    if (!names.isEmpty()) {
+      nextFileNumber = HexFormat.fromHexDigitsToLong(names.get(names.size() - 1), 0, 16) + 1;
+    }
+    for (String name : releasing ? orderForRelease(names) : names) {
+      if (releasing || !WithheldFiles.isWithheld(name)) {
+        recoverFile(name);
+      } else {
+        Entry first = readFirstEntry(name);
+        lastWithheldToken = first == null ? 0 : first.header.token;
       }
     }
     disk.listFiles().stream().filter(WithheldFiles::isWithheld).forEach(withheldNames::add);
@@ -147,12 +145,40 @@ final class Spool {
     return disk.readBytes(name, 0, Math.toIntExact(disk.getSize(name)));
   }
 
-  private long readToken(String name) {
-    WireReader frame = Frames.openFrame(readFile(name), 0, Integer.MAX_VALUE);
-    return frame == null ? 0 : parseEntry(frame, CaptureContext.Source.EARLIER_RUN).header.token;
+  /**
+   * Moves the unsent segments that continue the stream's last saved one before the withheld ones,
+   * after which the origin would discard them for their missing predecessor.
+   */
+  private List<String> orderForRelease(List<String> names) {
+    List<String> ordered = new ArrayList<>();
+    Set<Long> withheldTokens = new HashSet<>();
+    for (String name : names) {
+      Entry first = readFirstEntry(name);
+      if (WithheldFiles.isWithheld(name)) {
+        withheldTokens.add(first == null ? 0 : first.header.token);
+      } else if (first == null
+          || first.chunk.keyFrame()
+          || withheldTokens.contains(first.header.previousToken)) {
+        break;
+      } else {
+        ordered.add(name);
+      }
+    }
+    List<String> remaining = new ArrayList<>(names);
+    remaining.removeAll(ordered);
+    ordered.addAll(remaining);
+    return ordered;
   }
 
-  /** Keeps the intact chunks, and ends the segment there if its capture was interrupted. */
+  private @Nullable Entry readFirstEntry(String name) {
+    WireReader frame = Frames.openFrame(readFile(name), 0, Integer.MAX_VALUE);
+    return frame == null ? null : parseEntry(name, frame, CaptureContext.Source.EARLIER_RUN);
+  }
+
+  /**
+   * Keeps the intact chunks, and ends the segment there if its capture was interrupted. Any other
+   * bytes were captured video, whether a write was torn or the disk has corrupted them.
+   */
   private void recoverFile(String name) {
     byte[] bytes = readFile(name);
     CaptureContext.Source source =
@@ -165,7 +191,7 @@ final class Spool {
         && (frame = Frames.openFrame(bytes, file == null ? 0 : file.getSize(), Integer.MAX_VALUE))
             != null) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
-      Entry entry = parseEntry(frame, source);
+      Entry entry = parseEntry(name, frame, source);
       if (file == null) {
         Header header = entry.header;
         boolean predecessorTruncated = previousToken == 0 && !filesBySequence.isEmpty();
@@ -176,6 +202,9 @@ final class Spool {
                 entry);
       }
       addFrame(file, entry, frameBytes);
+    }
+    if (file == null || (!file.complete && file.getSize() < bytes.length)) {
+      damagedCount++;
     }
     if (file == null) {
       disk.deleteFile(name);
@@ -207,7 +236,15 @@ final class Spool {
     return file == null || file.complete ? null : file;
   }
 
-  private Entry parseEntry(WireReader frame, CaptureContext.Source source) {
+  private Entry parseEntry(String name, WireReader frame, CaptureContext.Source source) {
+    try {
+      return parseFields(frame, source);
+    } catch (MalformedMessageException e) {
+      throw new StorageFormatException("spool file " + name + " is malformed: " + e.getMessage());
+    }
+  }
+
+  private Entry parseFields(WireReader frame, CaptureContext.Source source) {
     int version = frame.readUint8();
     if (version < 1 || version > FORMAT_VERSION) {
       throw new StorageFormatException(
@@ -319,6 +356,15 @@ final class Spool {
     endSequence++;
   }
 
+  /** Returns the number of segments that were torn or corrupt when the spool was opened. */
+  int getDamagedCount() {
+    return damagedCount;
+  }
+
+  boolean hasOldestKeyFrame() {
+    return getOldestFile().keyFrame;
+  }
+
   int getSegmentCount() {
     return filesBySequence.size();
   }
@@ -381,7 +427,7 @@ final class Spool {
     if (frame == null) {
       throw new StorageFormatException("spool file " + file.name + " is damaged at byte " + offset);
     }
-    Entry entry = parseEntry(frame, file.getSource());
+    Entry entry = parseEntry(file.name, frame, file.getSource());
     return new Entry(file.header, entry.time, entry.endOfFeed, entry.chunk);
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.storage.FileDisk;
 
 /** Locates spools. */
 public final class SpoolPaths {
@@ -47,6 +48,11 @@ public final class SpoolPaths {
               .formatted(former, current));
     }
     return former;
+  }
+
+  /** Returns whether a publisher has used {@code directory}, or it has a copy of segments. */
+  public static boolean isSpool(Path directory) throws IOException {
+    return Files.exists(directory.resolve(FileDisk.LOCK_FILE)) || holdsVideo(directory);
   }
 
   private static boolean holdsVideo(Path directory) throws IOException {
