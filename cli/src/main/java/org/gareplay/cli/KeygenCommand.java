@@ -2,7 +2,9 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,15 +63,21 @@ final class KeygenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptions();
-    List<Path> createdFiles = new ArrayList<>();
-    if (Files.notExists(deployment.getVenuePath())) {
+    boolean hasVenue = !Files.notExists(deployment.getVenuePath());
+    VenueFile venue = hasVenue ? deployment.readVenue() : createExampleVenue();
+    // Invalid input is found before any file is created.
+    SeatList seats = seatFile == null ? null : SeatList.readFile(seatFile, venue.blocks().size());
+    if (ticketFile != null && Files.exists(ticketFile, LinkOption.NOFOLLOW_LINKS)) {
+      throw new FileAlreadyExistsException(ticketFile.toString());
+    }
+    PrintWriter output = spec.commandLine().getOut();
+    if (!hasVenue) {
       try (StagedPath staged = new StagedPath(deployment.getVenuePath())) {
-        createExampleVenue().writeFile(staged.getPath());
+        venue.writeFile(staged.getPath());
         staged.commitContent();
       }
-      createdFiles.add(deployment.getVenuePath());
+      output.println("created " + deployment.getVenuePath());
     }
-    VenueFile venue = deployment.readVenue();
     List<String> tlsHosts =
         Stream.concat(
                 Stream.concat(venue.origins().stream(), venue.edges().stream())
@@ -78,20 +86,16 @@ final class KeygenCommand implements Callable<Integer> {
             .filter(host -> new Address(host, 0).usesTls())
             .distinct()
             .toList();
-    createdFiles.addAll(KeyGenerator.generateKeys(deployment.getKeys().path(), tlsHosts));
+    List<Path> keyFiles = KeyGenerator.generateKeys(deployment.getKeys().path(), tlsHosts);
+    keyFiles.forEach(file -> output.println("created " + file));
     if (ticketFile != null) {
-      writeTickets(ticketFile, venue.blocks().size());
-      createdFiles.add(ticketFile);
-    }
-    PrintWriter output = spec.commandLine().getOut();
-    createdFiles.forEach(file -> output.println("created " + file));
-    if (ticketFile != null) {
+      writeTickets(ticketFile, venue.blocks().size(), seats);
+      output.println("created " + ticketFile);
       output.println(
           "copy "
               + deployment.getKeys().path().resolve(SeasonSeats.DIRECTORY_NAME)
               + " to each origin, which needs it to revoke these tickets by seat");
-    }
-    if (createdFiles.isEmpty()) {
+    } else if (hasVenue && keyFiles.isEmpty()) {
       output.println(deployment.getKeys().path() + " is complete; nothing created");
     }
     return 0;
@@ -109,14 +113,13 @@ final class KeygenCommand implements Callable<Integer> {
     }
   }
 
-  private void writeTickets(Path file, int blockCount) throws IOException {
+  private void writeTickets(Path file, int blockCount, @Nullable SeatList seats)
+      throws IOException {
     TicketTable table = new TicketTable(deployment.getKeys(), blockCount);
     try (StagedPath staged = new StagedPath(file)) {
       KeyGenerator.writeSecretFile(
           staged.getPath(),
-          seatFile == null
-              ? table.formatNumberedSeats(ticketsPerBlock)
-              : table.formatSeatFile(seatFile));
+          seats == null ? table.formatNumberedSeats(ticketsPerBlock) : table.formatSeatList(seats));
       staged.commitContent();
     }
   }

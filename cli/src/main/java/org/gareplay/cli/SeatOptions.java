@@ -12,7 +12,10 @@ final class SeatOptions {
   @Option(names = "--tier", paramLabel = "NAME", description = "The tier of --seat.")
   private String tier = "";
 
-  @Option(names = "--block", paramLabel = "NAME", description = "The block or section of --seat.")
+  @Option(names = "--section", paramLabel = "NAME", description = "The section of --seat.")
+  private String section = "";
+
+  @Option(names = "--block", paramLabel = "NAME", description = "The block of --seat.")
   private String block = "";
 
   @Option(names = "--row", paramLabel = "NAME", description = "The row of --seat.")
@@ -29,6 +32,7 @@ final class SeatOptions {
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("stand", stand);
     fields.put("tier", tier);
+    fields.put("section", section);
     fields.put("block", block);
     fields.put("row", row);
     fields.put("seat", seat);

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVPrinter;
+import org.gareplay.server.origin.entry.SeatName;
 
 /**
  * A CSV file's cells, and the dialect and encoding in which a spreadsheet program saved them.
@@ -93,16 +94,23 @@ record Spreadsheet(
     return new Spreadsheet(rows, Math.max(0, headerIndex), format, charset, preamble.group());
   }
 
-  /** ISO 8859-1 maps every byte to itself, so it preserves any 8-bit code page. */
+  /** ISO 8859-1 maps every byte to itself, so it preserves any other 8-bit code page. */
   private static Charset detectCharset(byte[] bytes) {
     if (bytes.length >= 2 && bytes[0] == (byte) 0xff && bytes[1] == (byte) 0xfe) {
       return StandardCharsets.UTF_16LE;
     }
+    return Stream.of(StandardCharsets.UTF_8, SeatName.WINDOWS_1252)
+        .filter(charset -> canDecode(bytes, charset))
+        .findFirst()
+        .orElse(StandardCharsets.ISO_8859_1);
+  }
+
+  private static boolean canDecode(byte[] bytes, Charset charset) {
     try {
-      StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
-      return StandardCharsets.UTF_8;
+      charset.newDecoder().decode(ByteBuffer.wrap(bytes));
+      return true;
     } catch (CharacterCodingException e) {
-      return StandardCharsets.ISO_8859_1;
+      return false;
     }
   }
 

@@ -116,7 +116,8 @@ final class TicketCommand {
 
   private static @Nullable String describeError(String result, String field) {
     return switch (result) {
-      case TicketRoutes.AMBIGUOUS -> "names several seats, so add its stand, tier or section";
+      case TicketRoutes.AMBIGUOUS ->
+          "can name several seats, so add its stand, tier, section or block";
       case TicketRoutes.INVALID ->
           field.equals("tokens")
               ? "is not a ticket of this match"

@@ -2,7 +2,6 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -39,9 +38,8 @@ final class TicketTable {
     return csv.toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Returns the content of {@code seatFile} with a new token column. */
-  byte[] formatSeatFile(Path seatFile) throws IOException {
-    SeatList list = SeatList.readFile(seatFile, blockCount);
+  /** Returns the file of {@code list} with a new token column. */
+  byte[] formatSeatList(SeatList list) throws IOException {
     return list.formatWithTokens(issueTokens(list.listIssuedSeats()));
   }
 

@@ -160,7 +160,7 @@ class KeygenCommandTest {
     Files.writeString(directory.resolve("seats.csv"), seats.replace('/', '\n'));
     assertThat(issueSeatTickets()).isEqualTo(2);
     assertThat(errors.toString()).hasLineCount(1).contains(expectedError);
-    assertThat(directory.toFile().list()).containsOnly("keys", "venue.json", "seats.csv");
+    assertThat(directory.toFile().list()).containsOnly("seats.csv");
   }
 
   @ParameterizedTest

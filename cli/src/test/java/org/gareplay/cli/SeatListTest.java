@@ -26,10 +26,10 @@ class SeatListTest {
   void shouldRefuseASeatThatWouldShareTheIdentifierOfAnEarlierList() throws IOException {
     KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
     KeyGenerator.generateKeys(keys.path(), List.of());
-    new TicketTable(keys, 2000).formatSeatFile(writeSeats("0,AA,1\n"));
-    Path file = writeSeats("1376,AA,1\n");
+    new TicketTable(keys, 2000).formatSeatList(SeatList.readFile(writeSeats("0,AA,1\n"), 2000));
+    SeatList list = SeatList.readFile(writeSeats("1376,AA,1\n"), 2000);
 
-    assertThatThrownBy(() -> new TicketTable(keys, 2000).formatSeatFile(file))
+    assertThatThrownBy(() -> new TicketTable(keys, 2000).formatSeatList(list))
         .hasMessageContaining("would share");
   }
 

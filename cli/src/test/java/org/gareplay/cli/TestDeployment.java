@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
@@ -26,6 +27,10 @@ final class TestDeployment {
   private final VenueFile venue;
 
   TestDeployment(Path directory) throws IOException {
+    this(directory, 1);
+  }
+
+  TestDeployment(Path directory, int blockCount) throws IOException {
     this.directory = directory;
     keys = new KeyDirectory(directory.resolve("keys"));
     KeyGenerator.generateKeys(keys.path(), List.of("localhost"));
@@ -37,7 +42,9 @@ final class TestDeployment {
             List.of(
                 new VenueFile.Node("localhost", TestPorts.reservePort(), TestPorts.reservePort())),
             List.of(new VenueFile.Node("localhost", 0, 0)),
-            List.of(new VenueFile.Block(0, 0, 0)));
+            IntStream.range(0, blockCount)
+                .mapToObj(x -> new VenueFile.Block(10 * x, 0, 0))
+                .toList());
     venue.writeFile(directory.resolve("venue.json"));
   }
 

@@ -201,7 +201,7 @@ class DashboardActionTest extends DashboardFixture {
 
     revokeSeat();
     assertThat(page.locator("#toast")).containsText("No ticket is known for this seat");
-    SeatName name = new SeatName("north", "", "", "aa", "12");
+    SeatName name = new SeatName("north", "", "", "", "aa", "12");
     origin
         .getReplica()
         .executeCommand(

@@ -24,7 +24,7 @@ import org.gareplay.server.transport.KeyDirectory;
  */
 public final class SeasonSeats {
   public static final String DIRECTORY_NAME = "seats";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAC_BYTES = 16;
 
   private final Path directory;
@@ -42,7 +42,7 @@ public final class SeasonSeats {
     loadNewFiles();
     WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION);
     for (IssuedSeat issued : seats) {
-      index.checkUniqueTicket(issued.seat());
+      index.checkUniqueTicket(issued);
       IssuedSeat.writeSeat(out, issued);
     }
     byte[] content = out.toByteArray();
@@ -75,9 +75,11 @@ public final class SeasonSeats {
       byte[] content = Files.readAllBytes(file);
       if (file.equals(locateFile(content))) {
         WireReader in = new WireReader(content);
-        WireReader.checkRange("version of " + file, in.readUint8(), 1, FORMAT_VERSION);
+        int version =
+            WireReader.checkRange("version of " + file, in.readUint8(), 1, FORMAT_VERSION);
         while (in.getRemaining() > 0) {
-          index.addSeat(IssuedSeat.readFrom(in));
+          index.addSeat(
+              version >= 2 ? IssuedSeat.readFrom(in) : IssuedSeat.readWithSharedLabel(in));
         }
         loadedFiles.add(file);
       }

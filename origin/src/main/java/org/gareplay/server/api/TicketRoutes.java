@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.venue.Seat;
@@ -103,7 +104,7 @@ public final class TicketRoutes {
   private void registerSeats(List<IssuedSeat> seats) throws IOException {
     SeatIndex requested = new SeatIndex();
     for (IssuedSeat issued : seats) {
-      requested.checkUniqueTicket(issued.seat());
+      requested.checkUniqueTicket(issued);
       requested.addSeat(issued);
     }
     // Another replica may lack these files, so the log also gets the seats that they name.
@@ -114,7 +115,7 @@ public final class TicketRoutes {
   }
 
   private static List<IssuedSeat> listNewSeats(SeatIndex index, List<IssuedSeat> seats) {
-    seats.forEach(issued -> index.checkUniqueTicket(issued.seat()));
+    seats.forEach(issued -> index.checkUniqueTicket(issued));
     return seats.stream().filter(issued -> !index.containsName(issued)).toList();
   }
 
@@ -133,42 +134,41 @@ public final class TicketRoutes {
     context.json(Map.of("results", results));
   }
 
-  private List<String> revokeSeats(List<SeatView.Query> queries) throws IOException {
-    List<Set<Seat>> matches = findSeats(queries);
+  private List<String> revokeSeats(List<SeatQuery> queries) throws IOException {
+    List<SeatQuery.Result> matches = findSeats(queries);
     List<Integer> phoneIds =
         matches.stream()
-            .filter(seats -> seats.size() == 1)
-            .map(seats -> seats.iterator().next().getSeasonPhoneId())
+            .filter(SeatQuery.Result::isUnique)
+            .map(SeatQuery.Result::getSeasonPhoneId)
             .toList();
     Set<Integer> revokedSeatIds =
         executeRevocation(new Command.RevokeSeats(phoneIds)).stream()
             .map(revocation -> revocation.phoneId() % Ticket.FIRST_MATCH_TICKET_ID)
             .collect(Collectors.toCollection(HashSet::new));
     List<String> results = new ArrayList<>();
-    for (Set<Seat> seats : matches) {
-      if (seats.size() == 1) {
-        boolean revoked = revokedSeatIds.remove(seats.iterator().next().getSeasonPhoneId());
-        results.add(revoked ? REVOKED : ALREADY_REVOKED);
+    for (SeatQuery.Result match : matches) {
+      if (match.isUnique()) {
+        results.add(revokedSeatIds.remove(match.getSeasonPhoneId()) ? REVOKED : ALREADY_REVOKED);
       } else {
-        results.add(seats.isEmpty() ? INVALID : AMBIGUOUS);
+        results.add(match.isAmbiguous() ? AMBIGUOUS : INVALID);
       }
     }
     return results;
   }
 
-  /** Returns, for each query, its seats that have a season ticket or one of this match. */
-  private List<Set<Seat>> findSeats(List<SeatView.Query> queries) throws IOException {
-    List<Set<Seat>> matches = seasonSeats.querySeats(index -> findSeats(queries, index));
-    List<Set<Seat>> loggedMatches =
-        replica.queryMatch(match -> findSeats(queries, match.getAccess().getSeats()));
-    for (int index = 0; index < matches.size(); index++) {
-      matches.get(index).addAll(loggedMatches.get(index));
-    }
-    return matches;
+  /** Resolves each query among the seats that have a season ticket or one of this match. */
+  private List<SeatQuery.Result> findSeats(List<SeatQuery> queries) throws IOException {
+    List<SeatQuery.Lookup> season = seasonSeats.querySeats(index -> lookUpSeats(queries, index));
+    List<SeatQuery.Lookup> logged =
+        replica.queryMatch(match -> lookUpSeats(queries, match.getAccess().getSeats()));
+    return IntStream.range(0, queries.size())
+        .mapToObj(
+            index -> queries.get(index).resolveSeat(List.of(season.get(index), logged.get(index))))
+        .toList();
   }
 
-  private static List<Set<Seat>> findSeats(List<SeatView.Query> queries, SeatIndex index) {
-    return queries.stream().map(query -> query.findSeats(index)).toList();
+  private static List<SeatQuery.Lookup> lookUpSeats(List<SeatQuery> queries, SeatIndex index) {
+    return queries.stream().map(query -> query.lookUpSeats(index)).toList();
   }
 
   private List<String> revokeTokens(List<@Nullable String> tokens) {

@@ -755,8 +755,8 @@ components:
         properties:
           stand: {oneOf: [{type: integer}, {type: string}]}
           tier: {oneOf: [{type: integer}, {type: string}]}
-          section: {oneOf: [{type: integer}, {type: string}], description: The printed block if that is not the index.}
-          block: {oneOf: [{type: integer}, {type: string}], description: "An index into the venue file's blocks; to revoke, also a printed block or section."}
+          section: {oneOf: [{type: integer}, {type: string}]}
+          block: {oneOf: [{type: integer}, {type: string}], description: "An index into the venue file's blocks; to revoke, also a printed block or, without `section`, a section."}
           row: {oneOf: [{type: integer}, {type: string}], description: "0 to 199, one or two letters, or three equal ones."}
           seat: {oneOf: [{type: integer}, {type: string}], description: 0 to 999.}
           venue_block: {oneOf: [{type: integer}, {type: string}], description: The block index that plan assigned.}

@@ -74,6 +74,23 @@ class ReleaseA869f147FixtureTest extends EncryptedReleaseFixtureSuite {
   }
 
   @Test
+  void shouldRevokeExactlyTheSeatOfALineWithASection() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory.resolve("later"))) {
+      String request =
+          """
+          {'seats': [{'stand': 'North', 'section': 'Main', 'block': 1, 'row': 'A', 'seat': 2},
+                     {'stand': 'North', 'section': 'Main', 'block': 0, 'row': 'A', 'seat': 3}]}
+          """;
+
+      assertThat(origins.requestJson(0, origins.adminToken, "POST tickets/revoke", request))
+          .hasToString("{\"results\":[\"revoked\",\"invalid\"]}");
+      assertThat(Files.readAllLines(directory.resolve("later/section-tickets.csv")).subList(1, 4))
+          .map(line -> getStatusCode(origins, line.substring(line.lastIndexOf(',') + 1)))
+          .containsExactly(200, 401, 200);
+    }
+  }
+
+  @Test
   void shouldPublishAWithheldSpool() throws Exception {
     Path venue = directory.resolve("later/next-match");
     try (LoopbackOrigins origins = new LoopbackOrigins(venue)) {

@@ -4,7 +4,7 @@ import { bindSubmission, getElement } from './elements.js';
 const RESULT_MESSAGES = {
   revoked: 'The ticket is revoked. If a phone holds it, that phone stops playing within a minute.',
   already_revoked: 'Already revoked. Nothing has changed.',
-  ambiguous: 'Several seats have this name. Add the stand, tier or block. Nothing was revoked.',
+  ambiguous: 'Several seats can have this name. Add the stand, tier, section or block. Nothing was revoked.',
 };
 
 async function revokeTicket(form, description, request, invalidMessage) {

@@ -62,7 +62,9 @@ record AccessChange(
         replacedPhoneIds,
         entryVersion >= 4 ? in.readBoolean() : isByToken(revocations),
         entryVersion >= 5
-            ? in.readList(Command.TicketCommand.MAX_SEAT_COUNT, IssuedSeat::readFrom)
+            ? in.readList(
+                Command.TicketCommand.MAX_SEAT_COUNT,
+                entryVersion >= 6 ? IssuedSeat::readFrom : IssuedSeat::readWithSharedLabel)
             : List.of());
   }
 

@@ -23,7 +23,7 @@ public record IssuedSeat(Seat seat, SeatName name) {
   public static IssuedSeat createNumberedSeat(int block, int number) {
     return new IssuedSeat(
         new Seat(block, 0, number),
-        new SeatName("", "", String.valueOf(block), "", String.valueOf(number)));
+        new SeatName("", "", "", String.valueOf(block), "", String.valueOf(number)));
   }
 
   /** Returns whether the fields that {@code plan} adds replace the venue's own numbering. */
@@ -41,8 +41,34 @@ public record IssuedSeat(Seat seat, SeatName name) {
   }
 
   public static IssuedSeat readFrom(WireReader in) {
-    return new IssuedSeat(
-        new Seat(in.readUint16(), in.readUint16(), in.readUint16()), SeatName.readFrom(in));
+    return new IssuedSeat(readNumbers(in), SeatName.readFrom(in));
+  }
+
+  /**
+   * Reads the format that has one label for the section or else the block. The label counts as
+   * both, unless the row and the seat show that the list's block was the index.
+   */
+  public static IssuedSeat readWithSharedLabel(WireReader in) {
+    Seat seat = readNumbers(in);
+    String stand = readPart(in);
+    String tier = readPart(in);
+    String label = readPart(in);
+    String row = readPart(in);
+    String number = readPart(in);
+    boolean isNumbered =
+        !label.isEmpty()
+            && number.equals(String.valueOf(seat.number()))
+            && row.equalsIgnoreCase(seat.row() == 0 ? "" : seat.formatRow());
+    String block = isNumbered ? String.valueOf(seat.block()).intern() : label;
+    return new IssuedSeat(seat, new SeatName(stand, tier, label, block, row, number));
+  }
+
+  private static Seat readNumbers(WireReader in) {
+    return new Seat(in.readUint16(), in.readUint16(), in.readUint16());
+  }
+
+  private static String readPart(WireReader in) {
+    return SeatName.normalisePart(in.readString()).intern();
   }
 
   public static void writeSeat(WireWriter out, IssuedSeat issued) {

@@ -6,91 +6,96 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Seat;
 import org.gareplay.server.origin.entry.IssuedSeat;
 import org.gareplay.server.origin.entry.SeatName;
 
 /** Finds the seats that have tickets. Not thread-safe. */
 public final class SeatIndex {
-  private record Key(String block, String row, String seat) {}
+  /** {@code label} is a section, a block, or empty. */
+  private record Key(String label, String row, String seat) {}
 
-  private final Map<Integer, Seat> seatsByPhoneId = new HashMap<>();
+  /** Several lists can give one seat different names. */
+  private final Map<Integer, List<IssuedSeat>> seatsByPhoneId = new HashMap<>();
 
-  /** A seat with a stand or a tier is also under the key without its block. */
   private final Map<Key, List<IssuedSeat>> seatsByKey = new HashMap<>();
-
-  private final Set<String> renumberedBlocks = new HashSet<>();
+  private final Set<String> printedLabels = new HashSet<>();
+  private final Set<String> printedBlocks = new HashSet<>();
+  private final Set<String> sectionsWithOtherBlock = new HashSet<>();
 
   public void addSeat(IssuedSeat issued) {
     if (containsName(issued)) {
       return;
     }
-    seatsByPhoneId.put(issued.seat().getSeasonPhoneId(), issued.seat());
+    seatsByPhoneId
+        .computeIfAbsent(issued.seat().getSeasonPhoneId(), unused -> new ArrayList<>(1))
+        .add(issued);
     SeatName name = issued.name();
-    if (name.seat().isEmpty()) {
-      return;
+    Set<String> labels = new HashSet<>(List.of(name.section(), name.block()));
+    // Without a stand or a tier, a request must state the section or the block.
+    if (!(name.stand() + name.tier()).isEmpty()) {
+      labels.add("");
+    } else if (labels.size() > 1) {
+      labels.remove("");
     }
-    Seat seat = issued.seat();
-    if (!name.block().equals(String.valueOf(seat.block()))
-        || !name.seat().equals(String.valueOf(seat.number()))
-        || (seat.row() == 0 && !name.row().isEmpty())) {
-      renumberedBlocks.add(name.block());
+    for (String label : name.seat().isEmpty() ? Set.<String>of() : labels) {
+      seatsByKey
+          .computeIfAbsent(new Key(label, name.row(), name.seat()), unused -> new ArrayList<>(1))
+          .add(issued);
     }
-    addKey(name.block(), issued);
-    if (!name.block().isEmpty() && !(name.stand().isEmpty() && name.tier().isEmpty())) {
-      addKey("", issued);
+    printedLabels.addAll(labels);
+    printedBlocks.add(name.block());
+    if (!name.block().isEmpty() && !name.block().equals(name.section())) {
+      sectionsWithOtherBlock.add(name.section());
     }
-  }
-
-  private void addKey(String block, IssuedSeat issued) {
-    Key key = new Key(block, issued.name().row(), issued.name().seat());
-    seatsByKey.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(issued);
   }
 
   /** Returns whether {@link #addSeat} would change nothing. */
   public boolean containsName(IssuedSeat issued) {
-    return containsSeat(issued.seat())
-        && (issued.name().seat().isEmpty() || listCandidates(issued.name()).contains(issued));
+    return listNames(issued.seat()).contains(issued);
   }
 
-  public boolean containsSeat(Seat seat) {
-    return seat.equals(seatsByPhoneId.get(seat.getSeasonPhoneId()));
+  /** Returns {@code seat} under each name that a list has given it. */
+  public List<IssuedSeat> listNames(Seat seat) {
+    return seatsByPhoneId.getOrDefault(seat.getSeasonPhoneId(), List.of()).stream()
+        .filter(issued -> issued.seat().equals(seat))
+        .toList();
   }
 
-  /** Returns whether {@code block} is printed on a ticket that is derived from other numbers. */
-  public boolean isRenumbered(String block) {
-    return renumberedBlocks.contains(block);
+  /** Returns the seats with {@code label} as their section or block, or all if it is empty. */
+  public List<IssuedSeat> listSeats(String label, String row, String seat) {
+    return List.copyOf(seatsByKey.getOrDefault(new Key(label, row, seat), List.of()));
   }
 
-  /** Throws if the ticket of {@code seat} would also be that of another seat. */
-  public void checkUniqueTicket(Seat seat) {
-    Seat other = seatsByPhoneId.getOrDefault(seat.getSeasonPhoneId(), seat);
-    if (!other.equals(seat)) {
-      throw new IllegalArgumentException(
-          "%s would share its ticket identifier with %s; give one of the two rows a number from 0 to 199"
-              .formatted(seat.describeSeat(), other.describeSeat()));
+  /** Returns whether a ticket has {@code label} as its section or block. */
+  public boolean isPrinted(String label) {
+    return printedLabels.contains(label);
+  }
+
+  public boolean isPrintedBlock(String label) {
+    return printedBlocks.contains(label);
+  }
+
+  /** Returns whether a ticket has {@code label} as its section, beside a different block. */
+  public boolean isSectionWithOtherBlock(String label) {
+    return sectionsWithOtherBlock.contains(label);
+  }
+
+  /** Throws if the ticket of {@code issued} would also be that of another seat. */
+  public void checkUniqueTicket(IssuedSeat issued) {
+    Seat seat = issued.seat();
+    for (IssuedSeat other : seatsByPhoneId.getOrDefault(seat.getSeasonPhoneId(), List.of())) {
+      if (!other.seat().equals(seat)) {
+        throw new IllegalArgumentException(
+            "%s would share its ticket identifier with %s; give one of the two rows a number from 0 to 199"
+                .formatted(seat.describeSeat(), other.seat().describeSeat()));
+      }
+      if (!other.name().agreesWith(issued.name()) && !containsName(issued)) {
+        throw new IllegalArgumentException(
+            ("%s would share its ticket with %s; give it other numbers or, if it is the same"
+                    + " seat, leave out the column that differs")
+                .formatted(issued.name().describeName(), other.name().describeName()));
+      }
     }
-  }
-
-  /** Returns the seats whose names have each part that {@code name} states. */
-  public Stream<Seat> findSeats(SeatName name) {
-    return listCandidates(name).stream()
-        .filter(
-            issued ->
-                matchesPart(name, name.stand(), issued.name().stand())
-                    && matchesPart(name, name.tier(), issued.name().tier()))
-        .map(IssuedSeat::seat);
-  }
-
-  /** A block identifies a seat without the part that its own list lacked. */
-  private static boolean matchesPart(SeatName name, String requested, String issued) {
-    return requested.isEmpty()
-        || requested.equals(issued)
-        || (issued.isEmpty() && !name.block().isEmpty());
-  }
-
-  private List<IssuedSeat> listCandidates(SeatName name) {
-    return seatsByKey.getOrDefault(new Key(name.block(), name.row(), name.seat()), List.of());
   }
 }
