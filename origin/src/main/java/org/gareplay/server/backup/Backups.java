@@ -29,6 +29,7 @@ import org.gareplay.server.replication.LogMerger;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
+import org.gareplay.server.storage.InterruptionMarkers;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.storage.StorageFormatException;
@@ -87,6 +88,7 @@ public final class Backups {
     try (ResourceStack locks = new ResourceStack();
         StagedPath staged = new StagedPath(backup)) {
       for (Path directory : dataDirectories) {
+        InterruptionMarkers.checkComplete(directory);
         if (!Files.isRegularFile(directory.resolve(StoredLog.FILE_NAME))) {
           throw new IOException(directory + " is not an origin's data directory: it has no log");
         }
@@ -215,23 +217,33 @@ public final class Backups {
   public Summary restoreBackup(Path backup, Path dataDirectory) throws IOException {
     Summary summary = readSummary(backup);
     StoredMatch match = openMatch(backup, summary);
-    // An existing directory may be a mount point, and its marker must outlast a failure.
-    boolean inPlace = DirectoryRotation.isUnused(dataDirectory);
-    try (StagedPath staged =
-        new StagedPath(inPlace ? dataDirectory.resolve(StoredLog.FILE_NAME) : dataDirectory)) {
-      Path copy = createPrivateDirectory(staged.getPath());
-      copyPrivateFile(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
-      copySegmentFiles(match, List.of(backup), copy);
-      LegacyRecordings.copyRecordings(match.getUnimportedFeedNames(), List.of(backup), copy);
-      summary = verifyContent(copy, summary);
-      DirectoryMarkers.writeRestoredMarker(copy);
-      if (inPlace) {
-        Directories.copyOwnerToEntries(dataDirectory, copy);
-        staged.commitEntries();
-      } else {
+    InterruptionMarkers.checkRotation(dataDirectory);
+    if (!Files.isDirectory(dataDirectory)) {
+      try (StagedPath staged = new StagedPath(dataDirectory)) {
+        summary = copyBackup(backup, match, summary, staged.getPath());
         staged.commitContent();
       }
+      return summary;
     }
+    // An existing directory may be a mount point, and what match new left must outlast a failure.
+    try (RestoreMarker marker = new RestoreMarker(dataDirectory);
+        StagedPath staged = new StagedPath(dataDirectory.resolve(StoredLog.FILE_NAME))) {
+      summary = copyBackup(backup, match, summary, staged.getPath());
+      Directories.copyOwnerToEntries(dataDirectory, staged.getPath());
+      staged.commitEntries();
+      marker.commitRestore();
+    }
+    return summary;
+  }
+
+  private Summary copyBackup(Path backup, StoredMatch match, Summary expected, Path copy)
+      throws IOException {
+    createPrivateDirectory(copy);
+    copyPrivateFile(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
+    copySegmentFiles(match, List.of(backup), copy);
+    LegacyRecordings.copyRecordings(match.getUnimportedFeedNames(), List.of(backup), copy);
+    Summary summary = verifyContent(copy, expected);
+    DirectoryMarkers.writeRestoredMarker(copy);
     return summary;
   }
 

@@ -1,6 +1,7 @@
 package org.gareplay.server.backup;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +18,7 @@ import org.gareplay.server.replication.DirectoryMarkers;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
+import org.gareplay.server.storage.InterruptionMarkers;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.transport.ResourceStack;
@@ -65,6 +67,10 @@ public final class DirectoryRotation {
     boolean accessReset = revocations == Revocations.NONE;
     Set<Path> sources = new LinkedHashSet<>();
     for (Path directory : directories) {
+      resolveInterruptedRenames(directory);
+      if (RestoreMarker.isInterrupted(directory)) {
+        new RestoreMarker(directory).close();
+      }
       // A symbolic link keeps pointing to the disk that it selects.
       sources.add(directory.toRealPath());
     }
@@ -98,7 +104,9 @@ public final class DirectoryRotation {
           if (mounted) {
             freshByArchive.put(target, fresh);
           } else {
-            renames.addAll(List.of(new Move(source, target), new Move(fresh, source)));
+            Path next = InterruptionMarkers.getNextDirectory(source);
+            renames.addAll(
+                List.of(new Move(fresh, next), new Move(source, target), new Move(next, source)));
           }
         }
       }
@@ -108,6 +116,26 @@ public final class DirectoryRotation {
       }
     }
     reportedMoves.forEach(move -> listener.accept(move.source, move.target));
+  }
+
+  /**
+   * Completes the renames of an earlier run if the match has left {@code directory}, and otherwise
+   * undoes them. A service manager may have created an empty directory meanwhile.
+   */
+  private static void resolveInterruptedRenames(Path directory) throws IOException {
+    Path source = Directories.resolveLinks(directory);
+    Path next = InterruptionMarkers.getNextDirectory(source);
+    if (Files.notExists(next)) {
+      return;
+    }
+    if (Files.notExists(source) || Directories.isEmptyDirectory(source)) {
+      moveAllOrNone(List.of(new Move(next, source)));
+    } else {
+      // The lock excludes a run that is still between its renames.
+      try (FileChannel unused = FileDisk.lockForWriting(source)) {
+        Directories.deleteRecursively(next);
+      }
+    }
   }
 
   private static void checkRevocations(Path source) throws IOException {
@@ -139,8 +167,6 @@ public final class DirectoryRotation {
       for (Move move : moves) {
         Files.move(move.source, move.target, StandardCopyOption.ATOMIC_MOVE);
         completed.push(move);
-      }
-      for (Move move : moves) {
         Directories.syncPath(move.target.resolveSibling(""));
       }
     } catch (IOException e) {
@@ -154,13 +180,14 @@ public final class DirectoryRotation {
   /** Returns whether {@code directory} exists, and no server has used it since its rotation. */
   static boolean isUnused(Path directory) throws IOException {
     return Files.isDirectory(directory)
-        && Directories.listEntries(directory).stream()
-            .allMatch(
-                entry ->
-                    entry.endsWith(DirectoryMarkers.RETIRED_FILE)
-                        || entry.endsWith(CarriedAccess.FILE_NAME)
-                        || MountedDirectory.isPermanent(entry))
+        && Directories.listEntries(directory).stream().allMatch(DirectoryRotation::isLeftByRotation)
         && Files.notExists(directory.resolve(FileDisk.INCOMPLETE_ROTATION_FILE));
+  }
+
+  static boolean isLeftByRotation(Path entry) {
+    return entry.endsWith(DirectoryMarkers.RETIRED_FILE)
+        || entry.endsWith(CarriedAccess.FILE_NAME)
+        || MountedDirectory.isPermanent(entry);
   }
 
   /** Returns the matches that the next replica in {@code directory} must not copy. */

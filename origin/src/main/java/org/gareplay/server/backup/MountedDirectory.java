@@ -44,9 +44,8 @@ final class MountedDirectory {
   /** Returns whether {@code entry} stays in its directory when a new match starts. */
   static boolean isPermanent(Path entry) {
     String name = entry.getFileName().toString();
-    return name.equals("lost+found")
+    return StagedPath.isIgnoredEntry(entry)
         || name.equals(FileDisk.INCOMPLETE_ROTATION_FILE)
-        || name.startsWith(StagedPath.TEMPORARY_PREFIX)
         || (name.startsWith(ARCHIVE_PREFIX + ".") && Files.isDirectory(entry));
   }
 

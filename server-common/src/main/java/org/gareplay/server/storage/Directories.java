@@ -29,6 +29,16 @@ public final class Directories {
     }
   }
 
+  /** Like {@link Path#toRealPath}, but {@code path}, or the target of its link, may be absent. */
+  public static Path resolveLinks(Path path) throws IOException {
+    if (!Files.notExists(path)) {
+      return path.toRealPath();
+    }
+    return Files.isSymbolicLink(path)
+        ? resolveLinks(path.resolveSibling(Files.readSymbolicLink(path)))
+        : path.toAbsolutePath();
+  }
+
   /** Lets the service account that owns {@code model} use what root wrote to {@code directory}. */
   public static void copyOwnerToEntries(Path model, Path directory) throws IOException {
     UserPrincipal owner = Files.getOwner(model);

@@ -67,17 +67,19 @@ public final class FileDisk implements Disk {
         break;
       }
     }
+    InterruptionMarkers.checkComplete(directory);
     Files.createDirectories(directory);
     lockChannel = lockForWriting(directory);
-    if (Files.exists(directory.resolve(INCOMPLETE_ROTATION_FILE))) {
-      lockChannel.close();
-      throw new IOException("'match new' was interrupted in " + directory + "; run it again");
-    }
   }
 
   /** Excludes all other users from {@code directory} until the result is closed. */
   public static FileChannel lockForWriting(Path directory) throws IOException {
-    return acquireLock(directory, openForAppend(directory.resolve(LOCK_FILE)), /* shared= */ false);
+    return lockFile(directory.resolve(LOCK_FILE));
+  }
+
+  /** Creates {@code file} if necessary. Fails if another process has locked it. */
+  public static FileChannel lockFile(Path file) throws IOException {
+    return acquireLock(file.resolveSibling(""), openForAppend(file), /* shared= */ false);
   }
 
   /**

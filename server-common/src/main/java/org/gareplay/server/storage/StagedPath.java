@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +21,7 @@ public final class StagedPath implements AutoCloseable {
   public static final String TEMPORARY_PREFIX = ".gareplay-partial-";
 
   private final Path target;
-  private final boolean replacesDirectory;
+  private final boolean fillsDirectory;
   private final Path temporaryDirectory;
   private final Thread shutdownHook = new Thread(this::deleteTemporaryDirectory, "shutdown");
 
@@ -31,20 +30,30 @@ public final class StagedPath implements AutoCloseable {
     this(target, false);
   }
 
-  /** Also accepts a {@code target} that is an empty directory, or a symbolic link to one. */
+  /**
+   * Also accepts a {@code target} that is an empty directory, or a symbolic link to one. That may
+   * be a mount point, so it gets the staged directory's entries one by one.
+   */
   public static StagedPath replaceEmptyDirectory(Path target) throws IOException {
-    return Directories.isEmptyDirectory(target)
-        ? new StagedPath(target.toRealPath(), true)
-        : new StagedPath(target);
+    boolean isEmpty =
+        Files.isDirectory(target)
+            && Directories.listEntries(target).stream().allMatch(StagedPath::isIgnoredEntry);
+    return new StagedPath(target, isEmpty);
   }
 
-  private StagedPath(Path target, boolean replacesDirectory) throws IOException {
-    if (!replacesDirectory && Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+  /** Returns whether a directory that holds only {@code entry} counts as empty. */
+  public static boolean isIgnoredEntry(Path entry) {
+    String name = entry.getFileName().toString();
+    return name.equals("lost+found") || name.startsWith(TEMPORARY_PREFIX);
+  }
+
+  private StagedPath(Path target, boolean fillsDirectory) throws IOException {
+    if (!fillsDirectory && Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(target.toString());
     }
-    this.replacesDirectory = replacesDirectory;
+    this.fillsDirectory = fillsDirectory;
     this.target = target.toAbsolutePath();
-    Path parent = this.target.resolveSibling("");
+    Path parent = fillsDirectory ? this.target : this.target.resolveSibling("");
     if (!Files.isDirectory(parent)) {
       throw new NoSuchFileException(parent.toString());
     }
@@ -59,13 +68,12 @@ public final class StagedPath implements AutoCloseable {
 
   /** Renames the content to the target. The caller has synced the files inside a directory. */
   public synchronized void commitContent() throws IOException {
-    Directories.syncPath(getPath());
-    if (replacesDirectory) {
-      // rename(2) fails if the directory is no longer empty.
-      Files.move(getPath(), target, StandardCopyOption.ATOMIC_MOVE);
-    } else {
-      Files.move(getPath(), target);
+    if (fillsDirectory) {
+      commitEntries();
+      return;
     }
+    Directories.syncPath(getPath());
+    Files.move(getPath(), target);
     try {
       Directories.syncPath(target.resolveSibling(""));
     } catch (IOException e) {
@@ -75,22 +83,14 @@ public final class StagedPath implements AutoCloseable {
     }
   }
 
-  /**
-   * Moves the synced files of the staged directory beside the target, or none of them. The one with
-   * the target's name moves last, when the others are durable.
-   */
+  /** Moves the staged directory's synced files beside the temporary directory, or none of them. */
   public synchronized void commitEntries() throws IOException {
-    Path last = getPath().resolve(target.getFileName());
     List<Path> moved = new ArrayList<>();
     try {
       for (Path entry : Directories.listEntries(getPath())) {
-        if (!entry.equals(last)) {
-          moved.add(Files.move(entry, target.resolveSibling(entry.getFileName())));
-        }
+        moved.add(Files.move(entry, temporaryDirectory.resolveSibling(entry.getFileName())));
       }
-      Directories.syncPath(target.resolveSibling(""));
-      moved.add(0, Files.move(last, target));
-      Directories.syncPath(target.resolveSibling(""));
+      Directories.syncPath(temporaryDirectory.resolveSibling(""));
     } catch (IOException e) {
       for (Path entry : moved) {
         Directories.deleteRecursively(entry);

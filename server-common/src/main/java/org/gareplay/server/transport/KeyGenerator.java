@@ -118,14 +118,10 @@ public final class KeyGenerator {
       throws IOException, GeneralSecurityException {
     Path keyFile = directory.resolve(KeyDirectory.CA_KEY);
     Path certificateFile = directory.resolve(KeyDirectory.CA_CERTIFICATE);
+    resolveInterruptedPair(keyFile, certificateFile);
     if (!Files.exists(keyFile)) {
       KeyPair pair = CertificateAuthority.generateKeyPair();
-      writeIfAbsent(
-          keyFile, formatPem(new JcaPKCS8Generator(pair.getPrivate(), null)), SECRET_MODE);
-      writeIfAbsent(
-          certificateFile,
-          formatPem(CertificateAuthority.createRootCertificate(pair)),
-          PUBLIC_MODE);
+      writePair(keyFile, pair, certificateFile, CertificateAuthority.createRootCertificate(pair));
     } else if (!Files.exists(certificateFile)) {
       throw new IOException(
           certificateFile
@@ -141,6 +137,7 @@ public final class KeyGenerator {
       throws IOException, GeneralSecurityException {
     Path keyFile = keys.getHostFile(host, "key");
     Path certificateFile = keys.getHostFile(host, "crt");
+    resolveInterruptedPair(keyFile, certificateFile);
     if (Files.exists(keyFile) != Files.exists(certificateFile)) {
       throw new IOException(
           "only one of "
@@ -149,12 +146,37 @@ public final class KeyGenerator {
               + certificateFile
               + " exists; remove both to renew the certificate");
     }
-    KeyPair pair = CertificateAuthority.generateKeyPair();
+    if (!Files.exists(keyFile)) {
+      KeyPair pair = CertificateAuthority.generateKeyPair();
+      writePair(keyFile, pair, certificateFile, authority.issueCertificate(host, pair.getPublic()));
+    }
+  }
+
+  /** The certificate is durable under a pending name before its key exists. */
+  private void writePair(Path keyFile, KeyPair pair, Path certificateFile, Object certificate)
+      throws IOException {
+    writeIfAbsent(getPendingFile(certificateFile), formatPem(certificate), PUBLIC_MODE);
     writeIfAbsent(keyFile, formatPem(new JcaPKCS8Generator(pair.getPrivate(), null)), SECRET_MODE);
-    writeIfAbsent(
-        certificateFile,
-        formatPem(authority.issueCertificate(host, pair.getPublic())),
-        PUBLIC_MODE);
+    resolveInterruptedPair(keyFile, certificateFile);
+  }
+
+  /** Gives a pending certificate its name if its key was written, and otherwise deletes it. */
+  private void resolveInterruptedPair(Path keyFile, Path certificateFile) throws IOException {
+    Path pendingFile = getPendingFile(certificateFile);
+    if (Files.exists(pendingFile) && Files.exists(keyFile) && Files.notExists(certificateFile)) {
+      Files.move(pendingFile, certificateFile);
+      // After a failure, a certificate stays if its key is an earlier run's.
+      if (createdFiles.contains(keyFile)) {
+        createdFiles.add(certificateFile);
+      }
+      Directories.syncPath(certificateFile.toAbsolutePath().resolveSibling(""));
+    }
+    createdFiles.remove(pendingFile);
+    Files.deleteIfExists(pendingFile);
+  }
+
+  private static Path getPendingFile(Path certificateFile) {
+    return Path.of(certificateFile + ".pending");
   }
 
   private void writeIfAbsent(Path file, String content, String mode) throws IOException {

@@ -1,0 +1,27 @@
+package org.gareplay.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StagedPathTest {
+  /** A mount point can neither be renamed over nor receive a file from its parent. */
+  @Test
+  void shouldFillAnEmptyVolumeFromWithin(@TempDir Path volume) throws IOException {
+    Files.createDirectory(volume.resolve("lost+found"));
+    Object inode = Files.getAttribute(volume, "unix:ino");
+
+    try (StagedPath staged = StagedPath.replaceEmptyDirectory(volume)) {
+      Files.createFile(Files.createDirectory(staged.getPath()).resolve("report"));
+      assertThat(staged.getPath()).startsWith(volume);
+      staged.commitContent();
+    }
+
+    assertThat(volume.toFile().list()).containsExactlyInAnyOrder("lost+found", "report");
+    assertThat(Files.getAttribute(volume, "unix:ino")).isEqualTo(inode);
+  }
+}
