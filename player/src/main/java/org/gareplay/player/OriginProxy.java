@@ -105,7 +105,7 @@ final class OriginProxy implements AutoCloseable {
                     request, timeout, new UploadWatchdog(replica, timeout)::shouldKeepWaiting)
                 : replica.executeRequest(request, timeout);
         copyResponse(response, exchange.getResponse());
-        if (response.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {
+        if (response.getCode() >= HttpStatus.SC_SERVER_ERROR) {
           preferredIndex = index + 1;
         }
         return;

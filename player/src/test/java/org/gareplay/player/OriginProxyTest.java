@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
@@ -47,10 +48,14 @@ class OriginProxyTest {
     startProxy(OriginProxy.RESPONSE_TIMEOUT);
   }
 
-  private void startProxy(org.apache.hc.core5.util.Timeout responseTimeout) throws IOException {
+  private void startProxy(
+      org.apache.hc.core5.util.Timeout responseTimeout, ServerSocket... otherOrigins)
+      throws IOException {
     proxy =
         new OriginProxy(
-            List.of(URI.create("http://127.0.0.1:" + origin.getLocalPort())),
+            Stream.concat(Stream.of(origin), Stream.of(otherOrigins))
+                .map(socket -> URI.create("http://127.0.0.1:" + socket.getLocalPort()))
+                .toList(),
             "token",
             new OriginConnector(TowerNetwork.DEFAULT, null),
             responseTimeout);
@@ -165,6 +170,23 @@ class OriginProxyTest {
       }
       answerRequest(connection, 201);
       assertThat(upload.get().statusCode()).isEqualTo(201);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500", "503", "507"})
+  void changesTheReplicaAfterAServerError(int status) throws Exception {
+    try (ServerSocket second = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      server.close();
+      proxy.close();
+      startProxy(OriginProxy.RESPONSE_TIMEOUT, second);
+      for (ServerSocket expectedOrigin : List.of(origin, second)) {
+        var response = sendPost("uploads/start", 0);
+        try (Socket connection = expectedOrigin.accept()) {
+          answerRequest(connection, status);
+          assertThat(response.get().statusCode()).isEqualTo(status);
+        }
+      }
     }
   }
 

@@ -90,7 +90,7 @@ class UploadPageTest extends PageFixture {
 
   @Test
   void sendsEachByteOnceThroughFailuresAndKeepsATitleThatIsTypedMeanwhile() {
-    statuses.addAll(List.of(429, 200, 200, 502, 200, 503));
+    statuses.addAll(List.of(429, 200, 200, 502, 200, 503, 200, 500, 200, 200, 507));
     page.fill("#share-title", "Tor & Jubel ⚽");
     chooseRecording();
     assertThat(page.locator("#share-status")).containsText("can take your video in about 2 s");
@@ -129,12 +129,12 @@ class UploadPageTest extends PageFixture {
           200 | the upload is truncated after 7 bytes        | the end of the file is missing
           200 | the video is longer than the limit of 64 s   | it is longer than 64 seconds
           401 | none                                         | your ticket is no longer valid
-          500 | none                                         | something went wrong at the venue
-          507 | none                                         | the venue has no space left
+          400 | none                                         | something went wrong at the venue
+          501 | none                                         | this venue does not take videos from fans
           """)
   void saysInPlainWordsWhyItFailedAfterTheSheetIsClosed(
       int status, String error, String expectedReason) {
-    statuses.addAll(List.of(503, status));
+    statuses.addAll(List.of(503, status, status, status));
     checkResult = "refused";
     refusal = error;
     chooseRecording();
@@ -153,7 +153,7 @@ class UploadPageTest extends PageFixture {
       textBlock =
           """
           published | true  | 1 | The venue approved “Goal”.
-          withdrawn | true  | 0 | The venue approved “Goal”, and later withdrew it.
+          withdrawn | true  | 1 | The venue approved “Goal”, and later withdrew it.
           withdrawn | false | 0 | The venue did not approve “Goal”.
           """)
   void showsTheDecisionInTheOpenSheetAndUntilItIsDismissed(
@@ -226,11 +226,10 @@ class UploadPageTest extends PageFixture {
             + " {id: '2', title: 'B', name: 'upload-1'}, {id: '3', title: 'C', name: 'c', decision: 'Decided.'}]))");
     page.reload();
 
-    assertThat(page.locator("#notices p"))
-        .hasText(
-            new String[] {
-              "Decided.", "“A” was not shared: sending was interrupted.", "The venue approved “B”."
-            });
+    assertThat(page.locator("#notices p")).hasCount(3);
+    assertThatList(page.locator("#notices p").allTextContents())
+        .containsExactlyInAnyOrder(
+            "Decided.", "“A” was not shared: sending was interrupted.", "The venue approved “B”.");
   }
 
   @Test
@@ -326,6 +325,17 @@ class UploadPageTest extends PageFixture {
 
     assertThat(page.locator("#share-status")).containsText(SENT);
     Assertions.assertThat(stored.toByteArray()).isEqualTo(Files.readAllBytes(source));
+  }
+
+  @Test
+  void continuesAfterAReloadDuringTheReduction() throws Exception {
+    page.setInputFiles("#share-file", createLargeVideo("reloaded.mp4", "aac"));
+    assertThat(page.locator("#share-status")).containsText("Making your video smaller");
+
+    page.reload();
+
+    assertThat(page.locator("#notices p")).containsText(SENT);
+    Assertions.assertThat(start.get("size_bytes")).isEqualTo(stored.size());
   }
 
   private static Path createLargeVideo(String name, String audioCodec) throws Exception {

@@ -90,6 +90,19 @@ class DashboardActionTest extends DashboardFixture {
   }
 
   @Test
+  void staleRejectDoesNotWithdrawAClipThatAnotherModeratorApproved() throws IOException {
+    openHealthyDashboard();
+    uploadClip("fan-1", "Goal", Clip.State.PENDING);
+    page.getByLabel("Preview").click();
+    requestApi("POST", "clips/fan-1/approve");
+
+    page.click("#preview button:text-is('Reject')");
+
+    assertThat(page.locator("#toast")).containsText("approved meanwhile");
+    assertThat(listClipNames("published")).containsExactly("fan-1");
+  }
+
+  @Test
   void showsThumbnailOfAFeedThatWasListedBeforeItsFirstSegment() throws IOException {
     Path video = directory.resolve("feed.mp4");
     Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4());

@@ -2,15 +2,17 @@ import { translate } from './translate.js';
 
 export const STATUS_TOO_MANY = 429;
 export const STATUS_FEED_ENDED = 410;
+export const STATUS_UNSUPPORTED = 501;
+export const STATUS_DISK_FULL = 507;
 
 /** Returns why a request to the origin failed. Its own error text is meant for programmers. */
 export function describeFailure({ status, retryAfterS }) {
   if (status === undefined) return translate('the app does not answer');
   if (status === 401) return translate('your ticket is no longer valid');
   if (status === STATUS_TOO_MANY) return translate('you can try again in {seconds} s', { seconds: retryAfterS ?? 60 });
-  if (status === 501) return translate('this venue does not take videos from fans');
+  if (status === STATUS_UNSUPPORTED) return translate('this venue does not take videos from fans');
   if (status === 502 || status === 503) return translate('the venue is busy or cannot be reached');
-  if (status === 507) return translate('the venue has no space left');
+  if (status === STATUS_DISK_FULL) return translate('the venue has no space left');
   return translate('something went wrong at the venue');
 }
 

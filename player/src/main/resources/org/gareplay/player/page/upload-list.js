@@ -10,6 +10,7 @@ const STATE_LABELS = {
   sending: translate('Sending'),
   pending: translate('Waiting for approval'),
   published: translate('Shown under Replays'),
+  withdrawn: translate('Withdrawn by the venue, which still stores it'),
   deleting: translate('Will be deleted as soon as the venue can be reached'),
 };
 
@@ -93,12 +94,12 @@ function showDecision({ id, decision }) {
 async function checkDecision({ id, name, title, state: knownState }) {
   const state = await fetchState(name);
   if (!DECISIONS[state] || state === knownState || findUpload(id)?.state !== knownState) return;
-  if (knownState === 'published' && state === 'unknown') {
+  if (knownState !== 'pending' && state === 'unknown') {
     // It belongs to an earlier match.
     removeUpload(id);
   } else {
     const decision = DECISIONS[state](title);
-    updateUpload(id, { state: state === 'published' ? state : 'closed', decision });
+    updateUpload(id, { state: state in STATE_LABELS ? state : 'closed', decision });
     showDecision({ id, decision });
   }
   renderUploads();
@@ -115,7 +116,7 @@ async function pollUploads() {
 export function refreshUploads() {
   setText('share-decisions', '');
   renderUploads();
-  listUploads('published').forEach(checkDecision);
+  ['published', 'withdrawn'].flatMap(listUploads).forEach(checkDecision);
 }
 
 export function initialiseUploadList(transferCanceller) {

@@ -3,7 +3,7 @@ const BLOB_STORE = 'recordings';
 
 /**
  * Returns the fan's uploads, oldest first. Each has an id, a title and a state: preparing, sending,
- * pending, published or deleting, or closed while only its decision is left. It has a name once the
+ * pending, published, withdrawn or deleting, or closed while only its decision is left. It has a name once the
  * origin has answered, and a decision until the fan dismisses that.
  */
 export const readUploads = () =>
@@ -38,8 +38,21 @@ function runTransaction(createRequest) {
   });
 }
 
-export const saveBlob = (id, blob) => runTransaction((store) => store.put(blob, id));
+const getOriginalKey = (id) => `${id}.original`;
+
+export const saveOriginal = (id, file) => runTransaction((store) => store.put(file, getOriginalKey(id)));
+
+export const loadOriginal = (id) => runTransaction((store) => store.get(getOriginalKey(id)));
 
 export const loadBlob = (id) => runTransaction((store) => store.get(id));
 
-export const deleteBlob = (id) => runTransaction((store) => store.delete(id));
+/** Stores the bytes to send and resolves to them, or to those that another tab has stored first. */
+export async function saveBlob(id, blob) {
+  await runTransaction((store) => {
+    store.delete(getOriginalKey(id));
+    return store.add(blob, id);
+  });
+  return (await loadBlob(id)) ?? blob;
+}
+
+export const deleteBlobs = (id) => Promise.all([id, getOriginalKey(id)].map((key) => runTransaction((store) => store.delete(key))));

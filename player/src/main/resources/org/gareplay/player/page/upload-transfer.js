@@ -1,5 +1,5 @@
 import { callApi, waitMs } from './common.js';
-import { STATUS_TOO_MANY } from './share-errors.js';
+import { STATUS_TOO_MANY, STATUS_UNSUPPORTED } from './share-errors.js';
 
 /** The origin's limits. A slow uplink gets small pieces, so that a lost connection wastes little. */
 const MIN_PIECE_BYTES = 256 * 2 ** 10;
@@ -9,12 +9,15 @@ const CHECK_POLL_MS = 1000;
 const MIN_RETRY_DELAY_MS = 500;
 const MAX_RETRY_DELAY_MS = 8000;
 
+/** The proxy changes the replica after each 5xx, so this asks each of three whether it takes videos. */
+const MAX_UNSUPPORTED_COUNT = 3;
+
 /** After 404 and 409 the origin has fewer bytes than the page assumed, which a new start corrects. */
-const isTransient = ({ status }) => status === undefined || [404, 408, 409, STATUS_TOO_MANY, 502, 503].includes(status);
+const isTransient = ({ status }) => status === undefined || status >= 500 || [404, 408, 409, STATUS_TOO_MANY].includes(status);
 
 /**
  * Sends what the origin lacks of a recording, and resolves to the origin's description once that is
- * accepted or refused, or at once if it needs bytes and blob is null. Repeats failed requests until
+ * accepted, refused or deleted, or at once if it needs bytes and blob is null. Repeats failed requests until
  * signal aborts, and then rejects.
  *
  * onProgress gets each description, and onRetry each error.
@@ -23,6 +26,7 @@ export async function transferRecording({ id, title, sizeBytes }, blob, { signal
   let description = null;
   let pieceBytes = MIN_PIECE_BYTES;
   let retryDelayMs = MIN_RETRY_DELAY_MS;
+  let unsupportedCount = 0;
 
   async function sendNextRequest() {
     if (description === null) return callApi('POST', 'origin/uploads/start', { key: id, title, size_bytes: sizeBytes }, signal);
@@ -41,7 +45,8 @@ export async function transferRecording({ id, title, sizeBytes }, blob, { signal
       description = await sendNextRequest();
       onProgress(description);
     } catch (error) {
-      if (signal.aborted || !isTransient(error)) throw error;
+      if (error.status === STATUS_UNSUPPORTED) unsupportedCount++;
+      if (signal.aborted || !isTransient(error) || unsupportedCount === MAX_UNSUPPORTED_COUNT) throw error;
       onRetry(error);
       description = null;
       pieceBytes = MIN_PIECE_BYTES;

@@ -1,9 +1,9 @@
 import { getElement } from './common.js';
 import { reduceRecording } from './recording-reducer.js';
-import { describeFailure, describeRefusal, STATUS_TOO_MANY } from './share-errors.js';
+import { describeFailure, describeRefusal, STATUS_DISK_FULL, STATUS_TOO_MANY } from './share-errors.js';
 import { translate } from './translate.js';
 import { initialiseUploadList, refreshUploads, renderUploads, reportResult, showStatus } from './upload-list.js';
-import { deleteBlob, findUpload, loadBlob, putUpload, readUploads, removeUpload, saveBlob, updateUpload } from './upload-store.js';
+import { deleteBlobs, findUpload, loadBlob, loadOriginal, putUpload, readUploads, removeUpload, saveBlob, saveOriginal, updateUpload } from './upload-store.js';
 import { transferRecording } from './upload-transfer.js';
 
 const MAX_UPLOAD_MIB = 256;
@@ -43,7 +43,7 @@ async function sendUpload(upload, blob, signal) {
     // Another tab has deleted the upload, which a new start would undo.
     if ((findUpload(id)?.state ?? 'deleting') === 'deleting') running.controller.abort();
     showStatus(
-      status === STATUS_TOO_MANY
+      [STATUS_TOO_MANY, STATUS_DISK_FULL].includes(status)
         ? translate('The venue can take your video in about {seconds} s. It is sent by itself.', { seconds: retryAfterS ?? 60 })
         : translate('The venue cannot be reached. Sending continues by itself.'),
       id,
@@ -54,6 +54,9 @@ async function sendUpload(upload, blob, signal) {
     updateUpload(id, { state: 'pending' });
     clearSentTitle(title);
     reportResult(translate('“{title}” was sent. It appears under Replays after the venue approves it.', { title }), id);
+  } else if (state === 'deleted') {
+    removeUpload(id);
+    reportResult(translate('The venue no longer has “{title}”.', { title }), id);
   } else {
     reportFailure(upload, state === 'refused' && !error.includes('no piece arrived') ? describeRefusal(error) : translate('sending was interrupted'));
   }
@@ -69,11 +72,24 @@ async function prepareAndSendUpload(upload, file, signal) {
   } else if (blob.size === 0) {
     reportFailure(upload, translate('the file is damaged, or is not a video'));
   } else {
-    await saveBlob(upload.id, blob);
-    const prepared = { ...upload, state: 'sending', sizeBytes: blob.size };
-    putUpload(prepared);
-    await sendUpload(prepared, blob, signal);
+    const saved = await saveBlob(upload.id, blob);
+    // Another tab may have sent or deleted the upload meanwhile.
+    if (['preparing', 'sending'].includes(findUpload(upload.id)?.state)) {
+      updateUpload(upload.id, { state: 'sending', sizeBytes: saved.size });
+      await sendUpload(findUpload(upload.id), saved, signal);
+    } else {
+      showStatus('');
+      renderUploads();
+    }
   }
+}
+
+async function resumeUpload(upload, signal) {
+  const file = upload.state === 'preparing' ? await loadOriginal(upload.id) : null;
+  if (file !== null) return prepareAndSendUpload(upload, file, signal);
+  const blob = await loadBlob(upload.id);
+  if (blob === null && upload.state === 'preparing') return reportFailure(upload, translate('sending was interrupted'));
+  return sendUpload({ sizeBytes: blob?.size, ...upload }, blob, signal);
 }
 
 /** Shows the progress bar while action runs. It gets the signal with which the fan cancels. */
@@ -88,7 +104,7 @@ function runUpload(upload, action) {
     .catch((error) => controller.signal.aborted || reportFailure(upload, describeFailure(error)))
     .finally(() => {
       setRunning(null);
-      return deleteBlob(upload.id);
+      return deleteBlobs(upload.id);
     });
   setRunning({ id: upload.id, controller, end });
   showProgress(translate('Sending… {percent} %', { percent: 0 }), 0, upload.id);
@@ -104,9 +120,9 @@ async function cancelTransfer(id) {
 
 /** Continues what an earlier load of the page left unfinished. */
 async function resumeUploads() {
-  for (const upload of readUploads()) {
-    if (upload.state === 'preparing') reportFailure(upload, translate('sending was interrupted'));
-    if (findUpload(upload.id)?.state === 'sending') await runUpload(upload, async (signal) => sendUpload(upload, await loadBlob(upload.id), signal));
+  for (const { id } of readUploads()) {
+    const upload = findUpload(id);
+    if (['preparing', 'sending'].includes(upload?.state)) await runUpload(upload, (signal) => resumeUpload(upload, signal));
   }
 }
 
@@ -125,7 +141,7 @@ export function initialiseUploads(getTitle) {
     if (!file) return;
     const upload = { id: crypto.getRandomValues(new Uint32Array(2)).join('-'), title: getTitle(), state: 'preparing' };
     putUpload(upload);
-    runUpload(upload, (signal) => prepareAndSendUpload(upload, file, signal));
+    runUpload(upload, (signal) => saveOriginal(upload.id, file).then(() => prepareAndSendUpload(upload, file, signal)));
   };
   initialiseUploadList(cancelTransfer);
   resumeUploads();

@@ -52,6 +52,7 @@ function describeClip(clip) {
   if (clip.duration_ms > 0) details.push(formatLength(clip.duration_ms));
   if ('phone_id' in clip) details.push(`phone ${clip.phone_id}`);
   if (clip.transcoding) details.push('approved, being transcoded');
+  if (clip.transcoding_error) details.push(`transcoding failed: ${clip.transcoding_error}`);
   if (clip.hidden) details.push('hidden while its camera is stopped');
   return createDescription(clip.title || clip.name, details.join(' · '));
 }
@@ -61,13 +62,19 @@ function describeWithdrawal({ kind, moment }) {
   return kind === 'fan_feed' ? 'with its replays' : 'from all fans';
 }
 
+const needsApproval = (clip) => clip.state === 'pending' && !clip.transcoding;
+
 function createClipRow(clip) {
   const path = `origin/clips/${encodeURIComponent(clip.name)}`;
-  const sendAction = (action) => sendRequest('POST', `${path}/${action}`).finally(closePreview);
+  // An approval's answer can take 20 s, by when the preview may show another clip.
+  const sendAction = (action) => {
+    closePreview();
+    return sendRequest('POST', `${path}/${action}`);
+  };
   const createAction = (label, action, className) => createButton(label, () => sendAction(action), className);
   const withdrawClip = () => confirm(`Withdraw "${clip.title || clip.name}" ${describeWithdrawal(clip)}? This cannot be undone.`) && sendAction('withdraw');
   const createDecisions = () =>
-    (clip.state === 'pending' ? [createAction('Approve', 'approve', 'primary'), createAction('Reject', 'withdraw')] : [createButton('Withdraw', withdrawClip)])
+    (needsApproval(clip) ? [createAction('Approve', 'approve', 'primary'), createAction('Reject', 'reject')] : [createButton('Withdraw', withdrawClip)])
       .map((button) => restrictToRole('moderator', button));
   const thumbnail = createThumbnail(path, clip.kind, () => showPreview(path, clip, describeClip(clip), createDecisions()));
   const edits =
@@ -103,8 +110,9 @@ export async function updatePublishedClips() {
 /** Reloads all clips that wait for approval. The oldest is first, so that an arrival displaces no row. */
 export async function updatePendingClips() {
   const { clips } = await fetchJson(`origin/clips?state=pending&limit=${MAX_PAGE_SIZE}`);
+  const waitingCount = clips.filter(needsApproval).length;
   renderGuarded(() => {
-    Object.assign(getElement('waiting-count'), { hidden: clips.length === 0, textContent: `${clips.length} waiting for approval` });
+    Object.assign(getElement('waiting-count'), { hidden: waitingCount === 0, textContent: `${waitingCount} waiting for approval` });
     updateList(getElement('pending-clips'), clips.toReversed(), createClipRow);
   });
 }
