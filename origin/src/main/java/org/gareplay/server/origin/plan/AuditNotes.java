@@ -6,8 +6,10 @@ import java.util.stream.Collectors;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.AuditNote;
+import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.RecordingChange;
 import org.jspecify.annotations.Nullable;
 
 /** Describes an operator's command for the audit log. */
@@ -25,11 +27,32 @@ public final class AuditNotes {
             && clip.isOpen());
   }
 
+  /** Returns {@code change} with the note of {@code command}, if an operator has sent it. */
+  public static Change addNote(Change change, @Nullable Actor actor, Command command) {
+    return actor == null || isIntermediateStep(command)
+        ? change
+        : change.withAudit(describeCommand(actor, command, change.clip()));
+  }
+
+  /** The audit log gets the issue of these tickets, or the start and the end of this feed. */
+  private static boolean isIntermediateStep(Command command) {
+    return command instanceof Command.RegisterSeats
+        || (command instanceof Command.ChangeRecording recording
+            && (recording.change() instanceof RecordingChange.AddPiece
+                || recording.change() instanceof RecordingChange.Withhold
+                || recording.change() instanceof RecordingChange.Finish));
+  }
+
   /** {@code clip} is the clip after the command, if it has changed one. */
   public static AuditNote describeCommand(Actor actor, Command command, @Nullable Clip clip) {
     String name = actor.name();
     if (command instanceof Command.ClipCommand && clip != null) {
       return new AuditNote(name, getClipAction(command, clip), clip.name(), clip.title());
+    } else if (command instanceof Command.DeleteUpload delete) {
+      return new AuditNote(name, deriveAction(command), delete.name(), "");
+    } else if (command instanceof Command.ChangeRecording recording) {
+      return new AuditNote(
+          name, deriveAction(recording.change()), recording.change().clipName(), "");
     } else if (command instanceof Command.SetStreamTitle retitle) {
       return new AuditNote(name, "rename_stream", retitle.stream(), retitle.title());
     } else if (command instanceof Command.SetStreamFloor floor) {
@@ -67,7 +90,7 @@ public final class AuditNotes {
   }
 
   /** Returns the command's type name in snake case, so that no command goes unrecorded. */
-  private static String deriveAction(Command command) {
+  private static String deriveAction(Object command) {
     return command
         .getClass()
         .getSimpleName()

@@ -273,7 +273,7 @@ public final class CommandService {
       return null;
     }
     if (command instanceof Command.ChangeRecording recording) {
-      return changeRecording(requestId, recording);
+      return changeRecording(requestId, recording, actor);
     }
     Change change =
         command instanceof Command.TicketCommand tickets
@@ -290,20 +290,19 @@ public final class CommandService {
       return new CommandResult(Status.OK, clip == null ? "" : clip.name());
     }
     checkSpace(/* withBlob= */ false);
-    // The audit log gets the IssueTickets that follows a registration.
-    proposeChange(
-        actor == null || command instanceof Command.RegisterSeats
-            ? change
-            : change.withAudit(AuditNotes.describeCommand(actor, command, clip)));
+    proposeChange(AuditNotes.addNote(change, actor, command));
     return null;
   }
 
-  private @Nullable CommandResult changeRecording(long requestId, Command.ChangeRecording command) {
+  private @Nullable CommandResult changeRecording(
+      long requestId, Command.ChangeRecording command, @Nullable Actor actor) {
     RecordingChange planned = recordings.planChange(command);
     if (planned == null) {
       return new CommandResult(Status.OK, "");
     }
-    Change change = new Change(requestId, null, null).withRecording(planned);
+    Change change =
+        AuditNotes.addNote(
+            new Change(requestId, null, null).withRecording(planned), actor, command);
     int byteCount = planned.byteCount();
     checkSpace(/* withBlob= */ byteCount > 0);
     if (byteCount == 0) {
