@@ -85,7 +85,7 @@ final class MatchCommand {
     spec.commandLine()
         .getErr()
         .println(
-            "The backup cannot know what followed it: repeat later 'ticket revoke' (by token), 'operator remove', 'rotate-key', 'clip withdraw' and 'stream stop' commands.");
+            "The backup cannot know what followed it. Repeat later 'stream stop' commands and, unless 'match new' has retired the rest of the match in this directory, later 'ticket revoke' (by token), 'operator remove', 'rotate-key' and 'clip withdraw' commands.");
   }
 
   @Command(

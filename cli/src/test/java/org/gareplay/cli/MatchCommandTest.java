@@ -5,7 +5,11 @@ import static org.gareplay.cli.TestDeployment.runPlainCommand;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.gareplay.server.origin.entry.CarriedAccess;
+import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.originserver.OriginServer;
+import org.gareplay.server.storage.ReadOnlyDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +46,43 @@ class MatchCommandTest {
     try (OriginServer server = deployment.startOrigin(data)) {
       assertThat(server.getReplica().getStatus().segmentCount()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void shouldRepeatTheRevocationsAndWithdrawalsThatFollowedTheBackup() throws Exception {
+    TestDeployment deployment = new TestDeployment(directory);
+    Path data = directory.resolve("data");
+    String keys = "--keys=" + directory.resolve("keys");
+    Path seats = Files.writeString(directory.resolve("seats.csv"), "block,seat\n0,1\n0,2\n");
+    try (OriginServer unused = deployment.startOrigin(data)) {
+      deployment.runCommand("publish", "--built-in", "--segment-ms=200", "--segments=2");
+      deployment.runCommand("clip", "cut", "--first=0", "--last=0", "--name=foul");
+      deployment.runCommand("clip", "cut", "--first=0", "--last=1", "--name=goal");
+      deployment.runCommand("ticket", "issue", "--seats=" + seats, directory + "/tickets.csv");
+    }
+    runPlainCommand("match", "backup", keys, "--data=" + data, directory + "/backup");
+    try (OriginServer unused = deployment.startOrigin(data)) {
+      deployment.runCommand("clip", "withdraw", "foul");
+      deployment.runCommand("ticket", "revoke", "--block=0", "--seat=1");
+    }
+    runPlainCommand("match", "new", data.toString());
+
+    runPlainCommand("match", "restore", keys, "--data=" + data, directory + "/backup");
+
+    try (OriginServer server = deployment.startOrigin(data)) {
+      assertThat(deployment.runCommand("ticket", "status").output())
+          .contains("\"revocation_count\":2");
+      assertThat(List.of("foul", "goal"))
+          .map(
+              name ->
+                  server
+                      .getReplica()
+                      .<Clip>queryMatch(match -> match.getCatalogue().getClip(name))
+                      .state())
+          .containsExactly(Clip.State.WITHDRAWN, Clip.State.PUBLISHED);
+    }
+    assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(data)).seasonPhoneIds())
+        .isEmpty();
   }
 
   @Test

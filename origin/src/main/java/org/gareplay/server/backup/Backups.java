@@ -22,6 +22,7 @@ import java.util.function.Function;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
 import org.gareplay.server.fancamera.LegacyRecordings;
+import org.gareplay.server.origin.entry.LaterRestrictions;
 import org.gareplay.server.origin.state.StoredMatch;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -218,9 +219,11 @@ public final class Backups {
     Summary summary = readSummary(backup);
     StoredMatch match = openMatch(backup, summary);
     InterruptionMarkers.checkRotation(dataDirectory);
+    LaterRestrictions later = RetiredDirectories.collectLaterRestrictions(backup, dataDirectory);
     if (!Files.isDirectory(dataDirectory)) {
       try (StagedPath staged = new StagedPath(dataDirectory)) {
         summary = copyBackup(backup, match, summary, staged.getPath());
+        later.writeFile(staged.getPath());
         staged.commitContent();
       }
       return summary;
@@ -229,6 +232,7 @@ public final class Backups {
     try (RestoreMarker marker = new RestoreMarker(dataDirectory);
         StagedPath staged = new StagedPath(dataDirectory.resolve(StoredLog.FILE_NAME))) {
       summary = copyBackup(backup, match, summary, staged.getPath());
+      later.writeFile(staged.getPath());
       Directories.copyOwnerToEntries(dataDirectory, staged.getPath());
       staged.commitEntries();
       marker.commitRestore();

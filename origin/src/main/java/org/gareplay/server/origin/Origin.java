@@ -15,6 +15,7 @@ import org.gareplay.server.origin.entry.CarriedAccess;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.EntrySummaries;
+import org.gareplay.server.origin.entry.LaterRestrictions;
 import org.gareplay.server.origin.entry.MatchEntry;
 import org.gareplay.server.origin.entry.Signer;
 import org.gareplay.server.origin.entry.Upload;
@@ -110,7 +111,7 @@ public final class Origin {
     log = new ReplicatedLog(context);
     state = new MatchState(log, new Signer(config.signingKey()));
     CarriedAccess carried = CarriedAccess.readFile(disk);
-    state.getAccess().setCarriedAccess(carried);
+    state.getAccess().setCarriedAccess(carried, LaterRestrictions.readFile(disk));
     Replica replica = new Replica(config, host, context, log, state);
     DeadlineStore deadlineStore = new DeadlineStore(replica);
     time = new MatchTimeService(replica, deadlineStore);

@@ -15,10 +15,14 @@ import org.gareplay.server.origin.entry.Account;
 import org.gareplay.server.origin.entry.Actor;
 import org.gareplay.server.origin.entry.AuditNote;
 import org.gareplay.server.origin.entry.CarriedAccess;
+import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.CommandResult.Status;
+import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.state.AuditLog;
+import org.gareplay.server.storage.ReadOnlyDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,6 +152,54 @@ class AccountTest {
 
   private static Account createAccount(String name) {
     return new Account(Account.hashToken(name), name, Account.Role.EDITOR, 1, 0, false);
+  }
+
+  @Test
+  void shouldAuditDeletionsWithTheirTargets() {
+    cluster.advanceMs(5000);
+    cluster.executeCommand(0, new Command.CutClip("feed", "", "live", 0, 0)).requireOk();
+    for (Command command :
+        List.of(
+            new Command.ChangeRecording(
+                new RecordingChange.Withhold("feed", 7, 1),
+                Command.ChangeRecording.ANY_HOST,
+                new byte[1]),
+            new Command.ChangeRecording(new UploadChange.Start("upload", 1, "", 1000)))) {
+      cluster.executeCommand(0, command).requireOk();
+    }
+
+    execute(
+            new Command.ChangeRecording(new RecordingChange.DeleteWithheld("feed", 7)),
+            Actor.ADMIN_TOKEN)
+        .requireOk();
+    execute(new Command.DeleteUpload("upload", Clip.OPERATOR), Actor.ADMIN_TOKEN).requireOk();
+
+    assertThat(cluster.getOrigin(0).getMatch().getAuditLog().listEntries(Integer.MAX_VALUE, 10))
+        .extracting(AuditLog.Entry::note)
+        .containsExactly(
+            new AuditNote("admin.token", "delete_upload", "upload", ""),
+            new AuditNote("admin.token", "delete_withheld", "feed", ""));
+  }
+
+  @Test
+  void shouldNotCarryAnAccountWhoseEntryALaterLeaderReplaced() throws IOException {
+    cluster.advanceMs(5000);
+    int leaderId = cluster.getLeaderId();
+    cluster.setIsolated(leaderId, true);
+    Account lost = createAccount("lost");
+    Command command = new Command.AddAccount(lost.name(), lost.role(), lost.tokenHash());
+    assertThat(cluster.executeCommand(leaderId, command).isOk()).isFalse();
+    cluster.advanceMs(5000);
+    cluster.setIsolated(leaderId, false);
+    cluster.advanceMs(5000);
+    addAnna();
+    cluster.advanceMs(1000);
+    SimulatedDisk disk = cluster.nodes.get(leaderId).disk;
+    Files.write(directory.resolve("log"), disk.readBytes("log", 0, (int) disk.getSize("log")));
+
+    assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(directory)).accounts())
+        .extracting(Account::name)
+        .containsExactly("anna");
   }
 
   private void addAnna() {

@@ -1,10 +1,14 @@
 package org.gareplay.server.replication;
 
+import io.microraft.model.log.LogEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -78,36 +82,55 @@ public record StoredLog(
 
   /** Returns the match that peers could copy to this replica, or 0 if its logs show none. */
   public static long readReplicatedMatchId(ReadOnlyDisk disk) {
+    LogReader.State state = findState(disk);
+    return state != null && state.replicaCount() > 1 ? state.getRunningId() : 0;
+  }
+
+  /** Returns an id that all restores of the directory's match share, or 0 if its logs show none. */
+  public static long readDataSetId(ReadOnlyDisk disk) {
+    LogReader.State state = findState(disk);
+    return state == null ? 0 : state.dataSetId();
+  }
+
+  private static LogReader.@Nullable State findState(ReadOnlyDisk disk) {
     try {
       for (String name : DamagedLog.listLogFiles(disk)) {
         LogReader.State state = new DamagedLog(disk, name).getState();
-        if (state != null && state.replicaCount() > 1 && state.dataSetId() != 0) {
-          return state.getRunningId();
+        if (state != null && state.dataSetId() != 0) {
+          return state;
         }
       }
-      return 0;
+      return null;
     } catch (MalformedMessageException | StorageFormatException unreadable) {
-      return 0;
+      return null;
     }
   }
 
   /**
-   * Visits the payload of each readable entry, also of damaged logs and uncommitted entries, oldest
-   * first.
+   * Visits the payload of each readable entry that no later leader has replaced, also of damaged
+   * logs and uncommitted entries, oldest first.
    */
   public static void visitPayloads(ReadOnlyDisk disk, Consumer<byte[]> visitor) {
     List<String> names = new ArrayList<>(DamagedLog.listLogFiles(disk));
     Collections.reverse(names);
     for (String name : names) {
+      // A record replaces the entries from its index on, unless the log has committed them.
+      NavigableMap<Long, byte[]> uncommittedByIndex = new TreeMap<>();
       LogReader reader = new LogReader(disk, name);
       LogReader.LogRecord record;
       while ((record = reader.readNextRecord()) != null) {
         if (record.type() == LogReader.ENTRY_RECORD) {
-          visitor.accept(
-              Objects.requireNonNull(
-                  Operation.fromEntry(RaftCodec.readEntry(record.fields())).payload));
+          LogEntry entry = RaftCodec.readEntry(record.fields());
+          uncommittedByIndex.tailMap(entry.getIndex(), true).clear();
+          Operation operation = Operation.fromEntry(entry);
+          uncommittedByIndex.put(entry.getIndex(), Objects.requireNonNull(operation.payload));
+          Map<Long, byte[]> committed =
+              uncommittedByIndex.headMap(operation.knownCommitIndex, true);
+          committed.values().forEach(visitor);
+          committed.clear();
         }
       }
+      uncommittedByIndex.values().forEach(visitor);
     }
   }
 

@@ -68,6 +68,7 @@ public sealed interface Command {
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 33 -> new RetireFirstKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
       case 34 -> new RegisterSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, IssuedSeat::readFrom));
+      case 35 -> new RepeatRevocations(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       case 40 ->
           new CutMoment(
               in.readString(),
@@ -597,6 +598,14 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(30).writeList(revocations, Revocation::writeRevocation);
+    }
+  }
+
+  /** Puts {@link LaterRestrictions} into force, for this match only. */
+  record RepeatRevocations(List<Revocation> revocations) implements TicketCommand {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(35).writeList(revocations, Revocation::writeRevocation);
     }
   }
 

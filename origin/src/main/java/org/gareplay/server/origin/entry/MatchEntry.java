@@ -45,7 +45,7 @@ public record MatchEntry(
   }
 
   /** Needs no key, and thus returns {@link Change#NONE} for an entry of version 1. */
-  static Change parseChange(byte[] bytes) {
+  public static Change parseChange(byte[] bytes) {
     return hasVersion(bytes) ? parseVersionedEntry(bytes).change : Change.NONE;
   }
 

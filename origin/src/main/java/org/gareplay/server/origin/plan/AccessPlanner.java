@@ -90,6 +90,9 @@ public final class AccessPlanner {
               .toList(),
           /* permanent= */ false);
     }
+    if (command instanceof Command.RepeatRevocations repeated) {
+      return planRevocations(repeated.revocations(), /* permanent= */ false);
+    }
     return planRevocations(((Command.RevokeTickets) command).revocations(), /* permanent= */ true);
   }
 

@@ -1,15 +1,20 @@
 package org.gareplay.server.origin.service;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.LaterRestrictions;
 import org.gareplay.server.origin.replica.Replica;
 import org.gareplay.server.origin.state.AccessState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Submits this replica's {@link CarriedAccess}. Each replica does, since any may have lagged. */
+/**
+ * Submits this replica's {@link CarriedAccess} and {@link LaterRestrictions}. Each replica does,
+ * since any may have lagged.
+ */
 public final class CarriedAccessService {
   private static final Logger logger = LoggerFactory.getLogger(CarriedAccessService.class);
   private static final long RETRY_DELAY_US = 1_000_000;
@@ -29,22 +34,46 @@ public final class CarriedAccessService {
     if (!access.hasCarriedAccess() || !access.hasKeys() || replica.context().getNowUs() < dueUs) {
       return;
     }
-    List<Revocation> revocations =
-        access.getCarriedPhoneIds().stream()
-            .limit(Command.RevokeTickets.MAX_COUNT)
-            .map(phoneId -> new Revocation(phoneId, 1))
-            .toList();
     dueUs = Long.MAX_VALUE;
+    LaterRestrictions later = access.getLaterRestrictions();
+    if (!access.getCarriedPhoneIds().isEmpty()) {
+      List<Revocation> revocations =
+          limitBatch(access.getCarriedPhoneIds().stream().map(id -> new Revocation(id, 1)));
+      submitCommand(
+          new Command.RevokeTickets(revocations),
+          () -> revocations.forEach(next -> access.getCarriedPhoneIds().remove(next.phoneId())));
+    } else if (!later.serialsByPhoneId().isEmpty()) {
+      List<Revocation> revocations =
+          limitBatch(
+              later.serialsByPhoneId().entrySet().stream()
+                  .map(entry -> new Revocation(entry.getKey(), entry.getValue())));
+      submitCommand(
+          new Command.RepeatRevocations(revocations),
+          () -> revocations.forEach(next -> later.serialsByPhoneId().remove(next.phoneId())));
+    } else if (!later.clipNames().isEmpty()) {
+      String name = later.clipNames().iterator().next();
+      submitCommand(new Command.ModerateClip(name, false), () -> later.clipNames().remove(name));
+    } else {
+      submitCommand(createOtherCommand(), () -> {});
+    }
+  }
+
+  private static List<Revocation> limitBatch(Stream<Revocation> revocations) {
+    return revocations.limit(Command.RevokeTickets.MAX_COUNT).toList();
+  }
+
+  /** Runs {@code onRefusal} if a repetition cannot succeed. */
+  private void submitCommand(Command command, Runnable onRefusal) {
     commands.submitCommand(
-        revocations.isEmpty() ? createOtherCommand() : new Command.RevokeTickets(revocations),
+        command,
         result -> {
           dueUs = replica.context().getNowUs() + (result.isOk() ? 0 : RETRY_DELAY_US);
           if (result.status() == CommandResult.Status.CONFLICT) {
             logger.error(
-                "Cannot revoke {} season tickets of earlier matches: {}",
-                revocations.size(),
+                "Cannot repeat an earlier {}: {}",
+                command.getClass().getSimpleName(),
                 result.message());
-            revocations.forEach(refused -> access.getCarriedPhoneIds().remove(refused.phoneId()));
+            onRefusal.run();
           }
         });
   }

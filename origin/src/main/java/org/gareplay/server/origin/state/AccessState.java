@@ -23,6 +23,7 @@ import org.gareplay.server.origin.entry.AccessChange;
 import org.gareplay.server.origin.entry.CarriedAccess;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.LaterRestrictions;
 import org.gareplay.server.origin.entry.MatchEntry;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class AccessState {
 
   /** What this replica carries from earlier matches, and the log does not hold yet. */
   private final Set<Integer> carriedPhoneIds = new LinkedHashSet<>();
+
+  /** What a restore has left for this replica to repeat, and the log does not hold yet. */
+  private LaterRestrictions laterRestrictions = new LaterRestrictions();
 
   private final AccountState accounts = new AccountState();
   private boolean rotationCarried;
@@ -69,6 +73,7 @@ public final class AccessState {
       markKeyExposed(entry.timeMs());
     }
     entry.change().accounts().forEach(accounts::applyAccount);
+    laterRestrictions.removeChange(entry.change());
     AccessChange change = entry.change().access();
     if (change == null) {
       return;
@@ -137,7 +142,8 @@ public final class AccessState {
   }
 
   /** Must precede the first entry. */
-  public void setCarriedAccess(CarriedAccess carried) {
+  public void setCarriedAccess(CarriedAccess carried, LaterRestrictions later) {
+    laterRestrictions = later;
     carriedPhoneIds.addAll(carried.seasonPhoneIds());
     rotationCarried = carried.keyRetired();
     accounts.setCarriedAccounts(carried.accounts());
@@ -152,6 +158,10 @@ public final class AccessState {
     return carriedPhoneIds;
   }
 
+  public LaterRestrictions getLaterRestrictions() {
+    return laterRestrictions;
+  }
+
   public boolean isRotationCarried() {
     return rotationCarried;
   }
@@ -162,7 +172,10 @@ public final class AccessState {
   }
 
   public boolean hasCarriedAccess() {
-    return rotationCarried || !carriedPhoneIds.isEmpty() || !accounts.isSettled();
+    return rotationCarried
+        || !carriedPhoneIds.isEmpty()
+        || !laterRestrictions.isEmpty()
+        || !accounts.isSettled();
   }
 
   private void markKeyExposed(long timeMs) {
