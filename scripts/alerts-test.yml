@@ -4,17 +4,21 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
-      - {series: 'gareplay_edge_stream_stopped{instance="a",stream="live"}', values: 0x40}
+      # Healthy: a camera that has ended, and a replica that catches up on old drops.
+      - {series: 'gareplay_edge_stream_stopped{instance="a",stream="ended"}', values: 0x40}
+      - {series: 'gareplay_edge_stream_live{instance="a",stream="ended"}', values: 0x40}
+      - {series: 'gareplay_edge_stream_silent{instance="a",stream="ended"}', values: 0x40}
+      - {series: 'gareplay_origin_dropped_video_seconds_total{instance="b"}', values: 0x14 9x25}
       - {series: 'up{job="gareplay",instance="a"}', values: 1x20 0x20}
       - {series: 'gareplay_problems{instance="a"}', values: 0x20 NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
       - {series: 'gareplay_notices{instance="a"}', values: 0x20 1x20}
       - {series: 'gareplay_origin_healthy{instance="a"}', values: 1x20 0x20}
-      - {series: 'gareplay_origin_dropped_video_seconds_total{instance="a"}', values: 0x20 1+1x20}
+      - {series: 'gareplay_origin_recently_dropped_video_seconds{instance="a"}', values: 0x20 1x20}
       - {series: 'gareplay_origin_withheld_segments{instance="a"}', values: 0x20 3x20}
       - {series: 'gareplay_edge_origin_connected{instance="a"}', values: 1x20 0x20}
       - {series: 'gareplay_edge_receipts_stored{instance="a"}', values: 1x20 0x20}
       - {series: 'gareplay_edge_airtime_demand_max{instance="a"}', values: 0.9x20 1.2x20}
-      - {series: 'gareplay_edge_stream_live{instance="a",stream="live"}', values: 1x20 0x20}
+      - {series: 'gareplay_edge_stream_silent{instance="a",stream="live"}', values: 0x20 1x20}
       - {series: 'gareplay_edge_stream_motion_share{instance="a",stream="live"}', values: 1x20 0.9x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}

@@ -16,19 +16,19 @@ services:
     profiles: [setup]
     restart: "no"
     command: keygen
-    volumes: [config:/config]
+    volumes: [config:/config, output:/data]
   origin-0:
     <<: *server
     command: origin --id 0 --data /data
-    volumes: [config:/config, origin-0:/data]
+    volumes: [config:/config, origin-0:/data, output:/output]
   origin-1:
     <<: *server
     command: origin --id 1 --data /data
-    volumes: [config:/config, origin-1:/data]
+    volumes: [config:/config, origin-1:/data, output:/output]
   origin-2:
     <<: *server
     command: origin --id 2 --data /data
-    volumes: [config:/config, origin-2:/data]
+    volumes: [config:/config, origin-2:/data, output:/output]
   edge-0:
     <<: *server
     command: edge --id 0 --data /data
@@ -54,6 +54,7 @@ services:
 
 volumes:
   config:
+  output:
   origin-0:
   origin-1:
   origin-2:

@@ -26,7 +26,7 @@ groups:
         annotations:
           summary: "The origin replica {{ $labels.instance }} passes no video on."
       - alert: GaReplayVideoDropped
-        expr: rate(gareplay_origin_dropped_video_seconds_total[1m]) > 0
+        expr: gareplay_origin_recently_dropped_video_seconds > 0
         labels: {severity: critical}
         annotations:
           summary: "A publisher drops live video."
@@ -54,7 +54,7 @@ groups:
         annotations:
           summary: "The watched top renditions exceed the channel at {{ $labels.instance }}."
       - alert: GaReplayStreamWithoutVideo
-        expr: gareplay_edge_stream_live + gareplay_edge_stream_stopped == 0
+        expr: gareplay_edge_stream_silent == 1
         for: 30s
         labels: {severity: critical}
         annotations:

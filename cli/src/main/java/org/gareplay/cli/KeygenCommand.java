@@ -129,14 +129,13 @@ final class KeygenCommand implements Callable<Integer> {
         VenueFile.VERSION,
         new VenueFile.Radio(20, 54, 15),
         new VenueFile.Tower(2, 100, 25),
-        createLoopbackNodes(3, 7100),
-        createLoopbackNodes(2, 7200),
+        IntStream.range(0, 3)
+            .mapToObj(
+                id -> new VenueFile.Node(Address.LOOPBACK_HOST, 7100 + id, 8100 + id, 8443 + id))
+            .toList(),
+        IntStream.range(0, 2)
+            .mapToObj(id -> new VenueFile.Node(Address.LOOPBACK_HOST, 7200 + id, 8200 + id))
+            .toList(),
         List.of(new VenueFile.Block(0, 0, 0)));
-  }
-
-  private static List<VenueFile.Node> createLoopbackNodes(int nodeCount, int firstPort) {
-    return IntStream.range(firstPort, firstPort + nodeCount)
-        .mapToObj(port -> new VenueFile.Node(Address.LOOPBACK_HOST, port, port + 1000))
-        .toList();
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,14 @@ class KeygenCommandTest {
     Files.createFile(orphan);
     assertThat(runKeygen("--host", "a.example")).isEqualTo(2);
     assertThat(readKeyFiles()).containsOnlyKeys(orphan);
+  }
+
+  @Test
+  void keepsFansOffTheAdministrationPortsOfTheExampleVenue() throws IOException {
+    runKeygen();
+    assertThat(VenueFile.readFile(directory.resolve("venue.json")).origins())
+        .hasSize(3)
+        .allMatch(origin -> origin.fanPort() > 0);
   }
 
   @Test

@@ -32,6 +32,10 @@ final class EdgeMetrics {
               "1 if the stream has current video",
               stream -> stream.state() == StreamHealth.State.LIVE ? 1 : 0),
           new StreamGauge(
+              "silent",
+              "1 if the stream lacks video, and has neither ended nor been stopped",
+              stream -> stream.state() == StreamHealth.State.SILENT ? 1 : 0),
+          new StreamGauge(
               "stopped",
               "1 if an operator has stopped the stream",
               stream -> stream.state() == StreamHealth.State.STOPPED ? 1 : 0),

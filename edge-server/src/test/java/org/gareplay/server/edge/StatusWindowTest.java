@@ -52,6 +52,7 @@ class StatusWindowTest {
     assertThat(registry.scrape())
         .contains(
             "gareplay_edge_stream_live{stream=\"main\"} 1.0",
+            "gareplay_edge_stream_silent{stream=\"main\"} 0.0",
             "gareplay_edge_stream_motion_share{stream=\"main\"} 0.75",
             "gareplay_edge_stream_played_mbps{stream=\"main\"} 3.0",
             "gareplay_edge_segments_played_total{outcome=\"full\",stream=\"main\"} 3.0");

@@ -54,6 +54,10 @@ final class OriginMetrics {
         "withheld.segments",
         "Spooled segments that wait for an operator to publish or discard them",
         status -> status.ingest().countWithheldSegments());
+    registerGauge(
+        "recently.dropped.video.seconds",
+        "Dropped live video that is recent enough for status to list it",
+        status -> status.ingest().sumRecentlyDroppedMs() / 1e3);
     registerCounter(
         "dropped.video.seconds",
         "Live video that publishers have dropped",

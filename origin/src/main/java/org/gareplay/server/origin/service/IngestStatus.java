@@ -13,6 +13,10 @@ public record IngestStatus(
     return dropped.stream().mapToLong(DropDetector.DroppedVideo::totalMs).sum();
   }
 
+  public long sumRecentlyDroppedMs() {
+    return dropped.stream().mapToLong(DropDetector.DroppedVideo::recentMs).sum();
+  }
+
   public long countWithheldSegments() {
     return withheld.stream().mapToLong(WithheldSegments::segmentCount).sum();
   }
