@@ -37,7 +37,9 @@ class MatchCommandTest {
     assertThat(runPlainCommand("match", "new", data.toString(), spool).output())
         .hasLineCount(2)
         .contains("disk.until-", "spool.until-");
-    assertThat(data).isSymbolicLink().isEmptyDirectory();
+    assertThat(data).isSymbolicLink();
+    // Without this marker, the next match would publish a spool that missed the command.
+    assertThat(data.toFile().list()).containsExactly("new-match");
     TestDeployment.Result restore =
         runPlainCommand("match", "restore", keys, "--data=" + data, backup);
     assertThat(restore.output()).isEqualTo(summary);

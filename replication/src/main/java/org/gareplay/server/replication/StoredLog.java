@@ -80,10 +80,10 @@ public record StoredLog(
         blobs);
   }
 
-  /** Returns the match that peers could copy to this replica, or 0 if its logs show none. */
+  /** Returns the running id of the directory's match, or 0 if its logs show none. */
   public static long readReplicatedMatchId(ReadOnlyDisk disk) {
     LogReader.State state = findState(disk);
-    return state != null && state.replicaCount() > 1 ? state.getRunningId() : 0;
+    return state == null ? 0 : state.getRunningId();
   }
 
   /** Returns an id that all restores of the directory's match share, or 0 if its logs show none. */
