@@ -18,7 +18,19 @@ class IngestProblemsTest {
             List.of(new DroppedVideo("live", 2500, 9000), new DroppedVideo("goal", 0, 4000)),
             List.of());
     ReplicaStatus replica =
-        new ReplicaStatus(0, ReplicaStatus.Role.LEADER, 0, 1, 1, List.of(), 0, 0, 0);
+        new ReplicaStatus(
+            0,
+            ReplicaStatus.Role.LEADER,
+            0,
+            1,
+            1,
+            List.of(),
+            0,
+            0,
+            1L << 40,
+            1 << 30,
+            Integer.MAX_VALUE,
+            0);
     OriginStatus origin =
         new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), List.of(), ingest);
     DeploymentStatus status =

@@ -84,7 +84,9 @@ class ProblemRulesTest {
   @CsvSource({"LEADER, catching up, 0", "CATCHING_UP, catching up, 1", "LEADER, disk full, 1"})
   void shouldReportNoOutageWhileTheLeaderOnlyCopiesFiles(
       ReplicaStatus.Role role, String problem, int expectedCount) {
-    ReplicaStatus replica = new ReplicaStatus(0, role, 0, 1, 1, List.of(), 9, 0, 0);
+    ReplicaStatus replica =
+        new ReplicaStatus(
+            0, role, 0, 1, 1, List.of(), 9, 0, 1L << 40, 1 << 30, Integer.MAX_VALUE, 0);
     OriginStatus origin =
         new OriginStatus(
             replica, problem, 0, 0, 0, 0, 0, 0, List.of(), List.of(), IngestStatus.NONE);
@@ -114,7 +116,19 @@ class ProblemRulesTest {
   private static Node<OriginStatus> createOrigin(int id, Integer... reachablePeerIds) {
     ReplicaStatus.Role role = id == 0 ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
     ReplicaStatus replica =
-        new ReplicaStatus(id, role, 0, 1, 1, List.of(reachablePeerIds), 0, 0, 0);
+        new ReplicaStatus(
+            id,
+            role,
+            0,
+            1,
+            1,
+            List.of(reachablePeerIds),
+            0,
+            0,
+            1L << 40,
+            1 << 30,
+            Integer.MAX_VALUE,
+            0);
     return new Node<>(
         id,
         URL,

@@ -51,6 +51,7 @@ public final class SimulatedDisk implements Disk {
   private int remainingSyncStepCount;
   private long backingBytes;
   private long freeBytes = Long.MAX_VALUE / 2;
+  private long inodeCount = UNLIMITED_INODE_COUNT;
 
   public SimulatedDisk() {
     try {
@@ -125,6 +126,15 @@ public final class SimulatedDisk implements Disk {
     unreadableOffsets.put(name, offset);
   }
 
+  public void setFreeInodeCount(long freeInodeCount) {
+    inodeCount = files.size() + freeInodeCount;
+  }
+
+  @Override
+  public long getFreeInodeCount() {
+    return inodeCount - files.size();
+  }
+
   public void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
   }
@@ -167,7 +177,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void appendBytes(String name, byte[] bytes) {
     try {
-      if (bytes.length > freeBytes) {
+      if (bytes.length > freeBytes || (getFreeInodeCount() <= 0 && !files.containsKey(name))) {
         throw new IOException("No space left on device");
       }
       long size = getSize(name);

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.gareplay.protocol.edge.session.CutService;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Moment;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.origin.entry.Clip;
@@ -75,6 +76,23 @@ public final class ClipRoutes {
       List<ClipView> clips,
       @Nullable Integer nextBefore,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pendingCount) {}
+
+  /**
+   * What a {@link ClipView} needs of the match. Only this is taken on the replica's thread, which
+   * also runs Raft.
+   *
+   * @param hiddenAngles bit {@code i} is set if angle {@code i} is hidden
+   */
+  private record ClipSnapshot(
+      Clip clip,
+      @Nullable String streamTitle,
+      boolean approved,
+      boolean transcoding,
+      @Nullable String error,
+      int hiddenAngles) {}
+
+  private record PageSnapshot(
+      List<ClipSnapshot> clips, @Nullable Integer nextBefore, int pendingCount) {}
 
   record CutRequest(
       @Nullable String stream,
@@ -151,8 +169,8 @@ public final class ClipRoutes {
     int limit = Requests.readQueryInteger(context, "limit", 1, 500, 50);
     int before =
         Requests.readQueryInteger(context, "before", 0, Integer.MAX_VALUE, Integer.MAX_VALUE);
-    context.json(
-        replica.<ClipList>queryMatch(
+    PageSnapshot snapshot =
+        replica.queryMatch(
             match -> {
               Predicate<Clip> filter =
                   clip ->
@@ -160,11 +178,16 @@ public final class ClipRoutes {
                           && (rank == null || clip.getRank() == rank)
                           && (operator || !isHidden(match, clip));
               Catalogue.Page page = match.getCatalogue().listClips(filter, before, limit);
-              return new ClipList(
-                  page.clips().stream().map(clip -> describeClip(match, clip, operator)).toList(),
+              return new PageSnapshot(
+                  page.clips().stream().map(clip -> takeSnapshot(match, clip)).toList(),
                   page.nextBefore(),
-                  operator ? Integer.valueOf(match.getCatalogue().getPendingCount()) : null);
-            }));
+                  match.getCatalogue().getPendingCount());
+            });
+    context.json(
+        new ClipList(
+            snapshot.clips.stream().map(clip -> describeClip(clip, operator)).toList(),
+            snapshot.nextBefore,
+            operator ? Integer.valueOf(snapshot.pendingCount) : null));
   }
 
   /** Returns the constant that a query parameter names, or null for {@code all}. */
@@ -288,30 +311,41 @@ public final class ClipRoutes {
   public static void sendClip(OriginReplica replica, Context context, String name) {
     boolean operator = ApiRouter.isOperator(context);
     context.json(
-        replica.<ClipView>queryMatch(
-            match -> describeClip(match, match.getCatalogue().getClip(name), operator)));
+        describeClip(
+            replica.queryMatch(match -> takeSnapshot(match, match.getCatalogue().getClip(name))),
+            operator));
   }
 
   private void sendVisibleClip(Context context) {
     String name = context.pathParam("name");
     int phoneId = ApiRouter.getPhoneId(context);
     context.json(
-        replica.<ClipView>queryMatch(
-            match ->
-                describeClip(
-                    match, getVisibleClip(match, phoneId, name), phoneId == Clip.OPERATOR)));
+        describeClip(
+            replica.queryMatch(match -> takeSnapshot(match, getVisibleClip(match, phoneId, name))),
+            phoneId == Clip.OPERATOR));
   }
 
   public static String createUniqueName(String prefix) {
     return prefix + HexFormat.of().toHexDigits(RANDOM.nextLong(), 10);
   }
 
-  private static ClipView describeClip(MatchState match, Clip clip, boolean forOperator) {
+  private static ClipSnapshot takeSnapshot(MatchState match, Clip clip) {
+    return new ClipSnapshot(
+        clip,
+        clip.kind() == Clip.Kind.FAN_FEED ? getStreamTitle(match, clip) : null,
+        match.getCatalogue().wasApproved(clip.name()),
+        match.getUploads().isTranscoding(clip.name()),
+        match.getUploads().findError(clip.name()),
+        findHiddenAngles(match, clip));
+  }
+
+  private static ClipView describeClip(ClipSnapshot snapshot, boolean forOperator) {
+    Clip clip = snapshot.clip;
     Clip.Content content = clip.content();
     return new ClipView(
         clip.name(),
         clip.title(),
-        clip.kind() == Clip.Kind.FAN_FEED ? getStreamTitle(match, clip) : null,
+        snapshot.streamTitle,
         formatConstant(clip.kind()),
         formatConstant(clip.state()),
         content.getPlayedMs(),
@@ -321,32 +355,32 @@ public final class ClipRoutes {
         formatConstant(clip.getRank()),
         content.inMs(),
         content.outMs(),
-        match.getCatalogue().wasApproved(clip.name()),
-        isHidden(match, clip),
-        match.getUploads().isTranscoding(clip.name()),
-        forOperator ? match.getUploads().findError(clip.name()) : null,
+        snapshot.approved,
+        isHidden(clip, snapshot.hiddenAngles),
+        snapshot.transcoding,
+        forOperator ? snapshot.error : null,
         clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null,
-        describeMoment(match, clip));
+        describeMoment(clip, snapshot.hiddenAngles));
   }
 
-  private static @Nullable MomentView describeMoment(MatchState match, Clip clip) {
+  private static @Nullable MomentView describeMoment(Clip clip, int hiddenAngles) {
     MomentCut moment = clip.moment();
     if (moment == null) {
       return null;
     }
     List<AngleView> angles = new ArrayList<>();
-    for (Clip angle : clip.listAngles()) {
+    for (Moment.Angle angle : moment.video().angles()) {
       int index = angles.size();
-      Clip.Content content = angle.content();
+      Clip.Content content = Clip.Content.fromAngle(angle);
       angles.add(
           new AngleView(
               index,
               moment.streams().get(index),
-              moment.video().angles().get(index).startMs(),
+              angle.startMs(),
               content.getPlayedMs(),
               content.inMs(),
               content.outMs(),
-              isAngleHidden(match, angle)));
+              (hiddenAngles >> index & 1) != 0));
     }
     return new MomentView(
         Timestamps.formatTime(moment.atMs()),
@@ -356,15 +390,37 @@ public final class ClipRoutes {
   }
 
   private static boolean isHidden(MatchState match, Clip clip) {
-    return clip.listAngles().stream().allMatch(angle -> isAngleHidden(match, angle));
+    return isHidden(clip, findHiddenAngles(match, clip));
+  }
+
+  private static boolean isHidden(Clip clip, int hiddenAngles) {
+    MomentCut moment = clip.moment();
+    return Integer.bitCount(hiddenAngles) == (moment == null ? 1 : moment.streams().size());
+  }
+
+  /** See {@link ClipSnapshot}. */
+  private static int findHiddenAngles(MatchState match, Clip clip) {
+    MomentCut moment = clip.moment();
+    if (moment == null) {
+      return isAngleHidden(match, clip) ? 1 : 0;
+    }
+    List<Moment.Angle> angles = moment.video().angles();
+    int hiddenAngles = 0;
+    for (int index = 0; index < angles.size(); index++) {
+      hiddenAngles |= isAngleHidden(match, clip, angles.get(index).streamId()) ? 1 << index : 0;
+    }
+    return hiddenAngles;
+  }
+
+  private static boolean isAngleHidden(MatchState match, Clip clip) {
+    return isAngleHidden(match, clip, clip.content().streamId());
   }
 
   /**
    * Phones neither list nor play the video of a stopped stream. A withdrawn camera's replays are
    * hidden until they are withdrawn too.
    */
-  private static boolean isAngleHidden(MatchState match, Clip clip) {
-    int streamId = clip.content().streamId();
+  private static boolean isAngleHidden(MatchState match, Clip clip, int streamId) {
     return match.getDirectory().isStopped(streamId)
         || (clip.isOpen() && match.getCatalogue().isWithdrawnFeed(streamId));
   }

@@ -108,6 +108,7 @@ public final class Origin {
             host,
             random);
     context.setNowUs(nowUs);
+    context.setDiskExecutor(host::runDiskTask);
     log = new ReplicatedLog(context);
     state = new MatchState(log, new Signer(config.signingKey()));
     CarriedAccess carried = CarriedAccess.readFile(disk);
@@ -228,6 +229,11 @@ public final class Origin {
 
   public void onDiskSynced(long nowUs) {
     handleEvent(nowUs, () -> syncQueue.onDiskSynced(nowUs));
+  }
+
+  /** Runs the callback of {@link OriginHost#runDiskTask}. */
+  public void onDiskTaskDone(long nowUs, Runnable callback) {
+    handleMessage(nowUs, callback);
   }
 
   public void onTimer(long nowUs) {

@@ -301,7 +301,7 @@ public final class OriginReplica implements AutoCloseable {
     if (runner.getTermination().isDone()) {
       failPendingCalls();
     } else {
-      runner.submitEvent(nowUs -> call.accept(nowUs, result));
+      runner.submitRequest(nowUs -> call.accept(nowUs, result));
     }
     return result.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
@@ -394,6 +394,11 @@ public final class OriginReplica implements AutoCloseable {
     @Override
     public void requestDiskSync() {
       runner.requestSync(options.hooks().minSyncUs().getAsLong(), origin::onDiskSynced);
+    }
+
+    @Override
+    public void runDiskTask(Runnable task, Runnable callback) {
+      runner.submitRead(task, nowUs -> origin.onDiskTaskDone(nowUs, callback));
     }
 
     @Override

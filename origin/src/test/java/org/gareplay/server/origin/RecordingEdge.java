@@ -43,6 +43,9 @@ final class RecordingEdge implements EdgeNode {
   int lastKeyIndex;
   int rejectedRecordCount;
 
+  /** The next record with a body of this type throws. */
+  Class<?> failingRecordType;
+
   final KeyRing contentKeys = new KeyRing();
   TicketRegistry tickets = new TicketRegistry(0);
   KeyChain keyChain =
@@ -88,6 +91,10 @@ final class RecordingEdge implements EdgeNode {
 
   @Override
   public void onRecord(long nowUs, SignedRecord record) {
+    if (record.getBody().getClass() == failingRecordType) {
+      failingRecordType = null;
+      throw new IllegalStateException("injected failure");
+    }
     if (!keyChain.acceptRecord(record)) {
       rejectedRecordCount++;
     } else if (record.getBody() instanceof Manifest manifest) {

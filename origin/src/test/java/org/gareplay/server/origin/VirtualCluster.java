@@ -74,6 +74,9 @@ final class VirtualCluster implements AutoCloseable {
     long fsyncUs = 5000;
     boolean syncHanging;
 
+    /** The duration of a background read; at 0, it runs within the event that starts it. */
+    long readUs;
+
     /** Whether each file of a sync takes {@link #fsyncUs}, rather than all of them together. */
     boolean syncingSerially;
 
@@ -194,6 +197,16 @@ final class VirtualCluster implements AutoCloseable {
               origin.onDiskSynced(getLocalUs());
             }
           });
+    }
+
+    @Override
+    public void runDiskTask(Runnable task, Runnable callback) {
+      if (readUs == 0) {
+        OriginHost.super.runDiskTask(task, callback);
+      } else {
+        scheduleCall(nowUs + readUs / 2, task);
+        scheduleCall(nowUs + readUs, () -> origin.onDiskTaskDone(getLocalUs(), callback));
+      }
     }
 
     @Override

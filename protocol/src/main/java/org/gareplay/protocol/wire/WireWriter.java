@@ -76,6 +76,10 @@ public final class WireWriter {
   }
 
   public <T> WireWriter writeList(Collection<T> elements, BiConsumer<WireWriter, T> elementWriter) {
+    if (elements.size() > 0xffff) {
+      throw new IllegalArgumentException(
+          "list has " + elements.size() + " elements, limit is 65535");
+    }
     writeInt16(elements.size());
     for (T element : elements) {
       elementWriter.accept(this, element);

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.wire;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WireReaderTest {
+  @Test
+  void shouldRefuseToWriteAListWhoseCountWouldWrap() {
+    WireWriter writer = new WireWriter().writeList(nCopies(0xffff, 1), WireWriter::writeInt8);
+
+    assertThat(new WireReader(writer.toByteArray()).readUint16()).isEqualTo(0xffff);
+    assertThatThrownBy(() -> writer.writeList(nCopies(0x10000, 1), WireWriter::writeInt8))
+        .hasMessage("list has 65536 elements, limit is 65535");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, -1, 0x80, 0x8000, 0x8000_0000L, Long.MIN_VALUE, Long.MAX_VALUE})
   void shouldReadIntegersAtSignBoundaries(long value) {

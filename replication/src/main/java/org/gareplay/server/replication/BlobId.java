@@ -1,6 +1,5 @@
 package org.gareplay.server.replication;
 
-import java.util.HexFormat;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -17,6 +16,6 @@ public record BlobId(long hash, int fileBytes) {
   }
 
   public String getFileName() {
-    return BlobFiles.FILE_PREFIX + HexFormat.of().toHexDigits(hash);
+    return BlobFiles.getSyncedName(hash);
   }
 }

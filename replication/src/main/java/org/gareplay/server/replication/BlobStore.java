@@ -2,7 +2,6 @@ package org.gareplay.server.replication;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.storage.Disk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,24 +28,38 @@ final class BlobStore {
   /** More than one, because a slow link would otherwise carry each file from both peers. */
   private static final int TIMEOUT_COUNT_TO_CHANGE_PEER = 3;
 
+  /** While a hung sync leaves this many files unsynced, further blobs are dropped. */
+  private static final int MAX_UNSYNCED_COUNT = 1024;
+
+  /** A blob whose entry is not applied yet. */
+  private static final class StagedBlob {
+    final BlobId id;
+    boolean durable;
+
+    StagedBlob(BlobId id) {
+      this.id = id;
+    }
+  }
+
   /** The first of {@code peerIds} has been asked. The others follow if it lacks the blob. */
   private record Request(long deadlineUs, List<Integer> peerIds) {}
 
   private final ReplicaContext context;
-  private final LogStore store;
   private final BlobFiles files;
   private final PeerMonitor peers;
-
-  /** Whether each blob whose entry is not applied yet has been synced. */
-  private final Map<BlobId, Boolean> stagedBlobs = new HashMap<>();
-
+  private final BlobReferences references;
+  private final SpaceForecast forecast;
+  private final Map<Long, StagedBlob> stagedBlobsByHash = new HashMap<>();
   private final Set<BlobId> missingBlobs = new LinkedHashSet<>();
 
   /** Missing blobs that no reachable peer had. */
   private final Set<BlobId> unavailableBlobs = new LinkedHashSet<>();
 
-  /** For each missing or unavailable blob, the peers that have answered that they lack it. */
-  private final Map<BlobId, Set<Integer>> absentPeerIds = new HashMap<>();
+  /**
+   * For each missing or unavailable blob, the peers that have answered that they cannot send it,
+   * and whether that is a loss rather than a read error.
+   */
+  private final Map<BlobId, Map<Integer, Boolean>> absentPeerIds = new HashMap<>();
 
   private final Map<BlobId, Request> requests = new LinkedHashMap<>();
 
@@ -58,11 +72,12 @@ final class BlobStore {
   private long nextRetryUs;
   private int unsyncedRepairCount;
 
-  BlobStore(ReplicaContext context, LogStore store, PeerMonitor peers) {
+  BlobStore(ReplicaContext context, PeerMonitor peers, BlobReferences references) {
+    this.references = references;
     this.context = context;
-    this.store = store;
     this.peers = peers;
     files = new BlobFiles(context);
+    forecast = new SpaceForecast(context);
   }
 
   /** Writes a new blob here and sends it to the peers. */
@@ -84,8 +99,22 @@ final class BlobStore {
   }
 
   private void stageBlob(BlobId id) {
-    stagedBlobs.putIfAbsent(id, false);
-    context.runAfterSync(() -> stagedBlobs.replace(id, true));
+    if (!isStaged(id)) {
+      StagedBlob staged = new StagedBlob(id);
+      stagedBlobsByHash.put(id.hash(), staged);
+      forecast.addFile(id.fileBytes());
+      context.runAfterSync(() -> staged.durable = true);
+    }
+    references.addFile(id.hash(), context.getNowUs());
+  }
+
+  private @Nullable StagedBlob findStagedBlob(BlobId id) {
+    StagedBlob staged = stagedBlobsByHash.get(id.hash());
+    return staged != null && staged.id.equals(id) ? staged : null;
+  }
+
+  private boolean isStaged(BlobId id) {
+    return findStagedBlob(id) != null;
   }
 
   /**
@@ -94,7 +123,7 @@ final class BlobStore {
    * @param required whether the leader cannot commit without this replica
    */
   boolean ensureDurable(BlobId id, boolean required) {
-    if (!stagedBlobs.containsKey(id) && !requests.containsKey(id)) {
+    if (!isStaged(id) && !requests.containsKey(id)) {
       requiredBlob = required ? id : null;
       if (files.rewriteIfValid(id)) {
         stageBlob(id);
@@ -102,15 +131,17 @@ final class BlobStore {
         requestBlob(id);
       }
     }
-    return stagedBlobs.getOrDefault(id, false);
+    StagedBlob staged = findStagedBlob(id);
+    return staged != null && staged.durable;
   }
 
   boolean hasValidFile(BlobId id) {
-    return files.readContent(id) != null;
+    return files.readValidFile(id) != null;
   }
 
   void onEntryApplied(BlobId id) {
-    stagedBlobs.remove(id);
+    stagedBlobsByHash.remove(id.hash());
+    references.addReference(id.hash());
     checkFile(id);
   }
 
@@ -121,15 +152,30 @@ final class BlobStore {
     }
   }
 
-  /** Returns the content, or null if the file is missing or corrupt, which starts its repair. */
+  /** Returns the content, or null if the file is not intact, which starts its repair. */
   @Nullable WireReader readBlob(BlobId id) {
-    WireReader content = files.readContent(id);
-    if (content == null) {
+    byte[] file = files.readValidFile(id);
+    if (file == null) {
       startRepair(id);
-    } else {
-      endRepair(id);
+      return null;
     }
-    return content;
+    endRepair(id);
+    return BlobFiles.openValidFile(file);
+  }
+
+  /** See {@link BlobFiles#readSyncedFile}. */
+  byte @Nullable [] readSyncedFile(BlobId id) {
+    return files.readSyncedFile(id);
+  }
+
+  /** Takes the result of {@link #readSyncedFile} for the blob of an applied entry. */
+  void onFileVerified(BlobId id, boolean valid) {
+    if (valid) {
+      endRepair(id);
+    } else if (!missingBlobs.contains(id) && !unavailableBlobs.contains(id) && !hasValidFile(id)) {
+      logger.warn("File {} is missing or corrupt", id.getFileName());
+      missingBlobs.add(id);
+    }
   }
 
   private void startRepair(BlobId id) {
@@ -149,9 +195,17 @@ final class BlobStore {
     return missingBlobs.remove(id) || unavailableBlobs.remove(id);
   }
 
-  void deleteBlob(BlobId id) {
-    files.deleteFile(id);
+  /** An answer that is already on its way leaves an unreferenced file, which is collected. */
+  void cancelRepair(BlobId id) {
+    requests.remove(id);
     endRepair(id);
+  }
+
+  /** No entry may reference the blob. A later one makes this replica fetch it again. */
+  void deleteFile(long hash) {
+    files.deleteFile(hash);
+    stagedBlobsByHash.remove(hash);
+    references.removeFile(hash);
   }
 
   void onBlob(int replicaId, WireReader reader) {
@@ -169,7 +223,7 @@ final class BlobStore {
       if (endRepair(id)) {
         unsyncedRepairCount++;
         context.runAfterSync(() -> unsyncedRepairCount--);
-      } else {
+      } else if (!references.isReferenced(id.hash())) {
         stageBlob(id);
       }
     }
@@ -185,21 +239,20 @@ final class BlobStore {
     if (file != null) {
       return createBlobMessage(id, file);
     }
-    if (files.getSize(id) > 0
-        && !missingBlobs.contains(id)
-        && !unavailableBlobs.contains(id)
-        && !stagedBlobs.containsKey(id)
-        && !store.hasUncommittedEntry(id)) {
+    if (references.isReferenced(id.hash()) && files.getSize(id) > 0 && !missingBlobs.contains(id)) {
       startRepair(id);
     }
-    return id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray();
+    return id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage())
+        .writeBoolean(files.isLost(id))
+        .toByteArray();
   }
 
   void onBlobAbsent(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
+    boolean lost = reader.readBoolean();
     timeoutCounts.remove(replicaId);
     if (missingBlobs.contains(id)) {
-      absentPeerIds.computeIfAbsent(id, key -> new HashSet<>()).add(replicaId);
+      absentPeerIds.computeIfAbsent(id, key -> new HashMap<>()).put(replicaId, lost);
     }
     Request request = requests.get(id);
     if (request != null
@@ -282,8 +335,19 @@ final class BlobStore {
   }
 
   /** Returns whether every peer has answered that it lacks a blob that is missing here. */
-  boolean isAbsentEverywhere(BlobId id) {
-    return absentPeerIds.getOrDefault(id, Set.of()).containsAll(context.getConfig().getPeerIds());
+  private boolean isAbsentEverywhere(BlobId id) {
+    return absentPeerIds.getOrDefault(id, Map.of()).size() == peers.getPeerIds().size();
+  }
+
+  /** Returns whether each replica's file is provably missing or corrupt. */
+  boolean isLostEverywhere(BlobId id) {
+    return isAbsentEverywhere(id)
+        && !absentPeerIds.getOrDefault(id, Map.of()).containsValue(false)
+        && files.isLost(id);
+  }
+
+  SpaceForecast getForecast() {
+    return forecast;
   }
 
   int getMissingCount() {
@@ -291,9 +355,10 @@ final class BlobStore {
   }
 
   private boolean hasSpaceFor(BlobId id) {
-    return context.getDisk().getFreeBytes()
-        >= (id.equals(requiredBlob)
-            ? RaftDriver.MIN_FREE_BYTES + id.fileBytes()
-            : ReplicaHealth.RESERVED_BYTES);
+    Disk disk = context.getDisk();
+    return id.equals(requiredBlob)
+        ? disk.getFreeBytes() >= RaftDriver.MIN_FREE_BYTES + id.fileBytes()
+            && disk.getFreeInodeCount() >= ReplicaHealth.MIN_FREE_INODE_COUNT
+        : files.getUnsyncedCount() < MAX_UNSYNCED_COUNT && ReplicaHealth.hasReserve(disk);
   }
 }

@@ -3,10 +3,13 @@ package org.gareplay.server.replication;
 import io.microraft.model.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.gareplay.server.replication.LogReader.LogRecord;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.StorageFormatException;
@@ -109,6 +112,32 @@ final class EntryIndex {
         "origin log is damaged at byte " + offset + "; restart the replica to repair it");
   }
 
+  /**
+   * Returns a task that reads the blobs of the entries {@code first} to {@code last}, inclusive, by
+   * index. It may run on any thread.
+   */
+  Supplier<Map<Integer, BlobId>> createBlobIdReader(int first, int last) {
+    if (first > last) {
+      return Map::of;
+    }
+    long[] offsets = IntStream.rangeClosed(first, last).mapToLong(this::getOffset).toArray();
+    LogReader reader = new LogReader(disk, LogStore.FILE_NAME, offsets[0], getEndOffset(last));
+    return () -> {
+      Map<Integer, BlobId> idsByIndex = new TreeMap<>();
+      for (int index = first; index <= last; index++) {
+        LogRecord record = reader.readRecordAt(offsets[index - first]);
+        if (record == null) {
+          throw createDamageError(offsets[index - first]);
+        }
+        BlobId id = Operation.fromEntry(RaftCodec.readEntry(record.fields())).blob;
+        if (id != null) {
+          idsByIndex.put(index, id);
+        }
+      }
+      return idsByIndex;
+    };
+  }
+
   /** Like {@link #readEntry} for {@code first} to {@code last}, inclusive, but with large reads. */
   void visitEntries(int first, int last, Consumer<LogEntry> visitor) {
     if (first > last) {
@@ -117,15 +146,9 @@ final class EntryIndex {
     LogReader reader =
         new LogReader(disk, LogStore.FILE_NAME, getOffset(first), getEndOffset(last));
     for (int index = first; index <= last; index++) {
-      LogRecord record;
-      do {
-        record = reader.readNextRecord();
-      } while (record != null && record.offset() < getOffset(index));
+      LogRecord record = reader.readRecordAt(getOffset(index));
       // The single read reports the damage.
-      visitor.accept(
-          record != null && record.offset() == getOffset(index)
-              ? RaftCodec.readEntry(record.fields())
-              : readEntry(index));
+      visitor.accept(record != null ? RaftCodec.readEntry(record.fields()) : readEntry(index));
     }
   }
 }

@@ -39,6 +39,11 @@ final class LogCompactor {
     uncheckedIndex = compacted.getLastIndex();
   }
 
+  /** Returns the number of compacted entries whose files are still to be found. */
+  int getUncheckedCount() {
+    return uncheckedIndex;
+  }
+
   void runDueStep(int appliedIndex, Supplier<SummaryCodec> codecs) {
     if (context.getNowUs() < nextStepUs) {
       return;
@@ -47,7 +52,7 @@ final class LogCompactor {
     checkFiles();
     int entryCount = context.getConfig().blockEntryCount();
     if (appliedIndex - compacted.getLastIndex() < entryCount
-        || context.getDisk().getFreeBytes() < ReplicaHealth.RESERVED_BYTES) {
+        || !ReplicaHealth.hasReserve(context.getDisk())) {
       return;
     }
     if (durableIndex - compacted.getLastIndex() >= entryCount) {

@@ -100,6 +100,15 @@ final class LogReader {
     return null;
   }
 
+  /** Skips to {@code recordOffset}. Returns null unless a valid record starts there. */
+  @Nullable LogRecord readRecordAt(long recordOffset) {
+    LogRecord record;
+    do {
+      record = readNextRecord();
+    } while (record != null && record.offset < recordOffset);
+    return record != null && record.offset == recordOffset ? record : null;
+  }
+
   /** Returns the end of the last unreadable range so far, or 0. */
   long getUnreadableEnd() {
     return unreadableEnd;

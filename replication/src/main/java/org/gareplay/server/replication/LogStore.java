@@ -16,8 +16,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class LogStore implements RaftStore {
   static final String FILE_NAME = "log";
 
+  private static final int MAX_DEFERRED_ACTION_COUNT = 8192;
   private static final Logger logger = LoggerFactory.getLogger(LogStore.class);
 
   private record DeferredAction(long requiredBytes, Runnable action) {}
@@ -294,11 +297,19 @@ final class LogStore implements RaftStore {
     return durableBytes == requiredBytes;
   }
 
-  /** Runs {@code action} once all records so far are durable. */
+  /** Returns whether a hung sync has made {@link #runWhenDurable} drop further actions. */
+  boolean isBacklogFull() {
+    return deferredActions.size() >= MAX_DEFERRED_ACTION_COUNT;
+  }
+
+  /**
+   * Runs {@code action} once all records so far are durable, or never if {@link #isBacklogFull}.
+   * That must be no worse than a lost message.
+   */
   void runWhenDurable(Runnable action) {
     if (isDurable()) {
       action.run();
-    } else {
+    } else if (!isBacklogFull()) {
       deferredActions.add(new DeferredAction(requiredBytes, action));
     }
   }
@@ -421,9 +432,9 @@ final class LogStore implements RaftStore {
     return range;
   }
 
-  boolean hasUncommittedEntry(BlobId blob) {
-    return readEntries(commitIndex + 1, getLastIndex()).stream()
-        .anyMatch(entry -> blob.equals(Operation.fromEntry(entry).blob));
+  /** See {@link EntryIndex#createBlobIdReader}. */
+  Supplier<Map<Integer, BlobId>> createBlobIdReader(int first, int last) {
+    return entries.createBlobIdReader(first, last);
   }
 
   boolean containsEntry(LogEntry entry) {

@@ -11,9 +11,11 @@ enum PeerMessageType {
   BLOB(3),
   BLOB_REQUEST(4),
   BLOB_ABSENT(5),
-  APPLICATION(6);
+  APPLICATION(6),
+  BLOB_BARRIER_REQUEST(7),
+  BLOB_BARRIER_ANSWER(8);
 
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private final int code;
 

@@ -4,7 +4,6 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.model.log.LogEntry;
@@ -212,13 +211,14 @@ final class RaftDriver implements Transport, StateMachine {
 
   /**
    * Callers rely on an entry being applied unless the leadership ends. MicroRaft refuses one while
-   * {@link RaftConfig#getMaxPendingLogEntryCount} are uncommitted, so that must end it too.
+   * {@link RaftConfig#getMaxPendingLogEntryCount} are uncommitted, or its log is full, so each
+   * failure within the term must end it too.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The other failures are losses of the leadership.
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles every failure.
   private void replicateOperation(Operation operation) {
+    int term = getTerm();
     node.replicate(operation)
-        .whenComplete(
-            (result, error) -> proposalRefused |= error instanceof CannotReplicateException);
+        .whenComplete((result, error) -> proposalRefused |= error != null && term == getTerm());
   }
 
   /** Excludes a lost replica, or includes one that has returned. Only the leader may call this. */

@@ -1,7 +1,11 @@
 package org.gareplay.server.replication;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.SyncQueue;
@@ -14,6 +18,7 @@ public final class ReplicaContext {
   private final PeerTransport transport;
   private final SplittableRandom random;
   private final List<DataChannel> dataChannels;
+  private DiskExecutor diskExecutor = DiskExecutor.DIRECT;
   private long nowUs;
 
   public ReplicaContext(
@@ -31,6 +36,26 @@ public final class ReplicaContext {
         IntStream.range(0, config.replicaCount())
             .mapToObj(id -> new DataChannel(transport, id))
             .toList();
+  }
+
+  public void setDiskExecutor(DiskExecutor diskExecutor) {
+    this.diskExecutor = diskExecutor;
+  }
+
+  /** Passes the result or the exception of {@code task}, which may run on any thread. */
+  <T> void runDiskTask(
+      Supplier<T> task, Consumer<T> onResult, Consumer<RuntimeException> onFailure) {
+    AtomicReference<Runnable> completion = new AtomicReference<>();
+    diskExecutor.runTask(
+        () -> {
+          try {
+            T result = task.get();
+            completion.set(() -> onResult.accept(result));
+          } catch (RuntimeException e) {
+            completion.set(() -> onFailure.accept(e));
+          }
+        },
+        () -> Objects.requireNonNull(completion.get()).run());
   }
 
   public void setNowUs(long nowUs) {

@@ -2,6 +2,7 @@ package org.gareplay.server.replication;
 
 import java.util.List;
 import org.gareplay.server.replication.PeerStatus.Flag;
+import org.gareplay.server.storage.Disk;
 
 /**
  * Judges the replicas' disks and links: which can store entries and blobs, and which should lead.
@@ -10,6 +11,12 @@ final class ReplicaHealth {
   /** Space that segments leave free, so that the log can still record votes and commands. */
   static final long RESERVED_BYTES = 64 << 20;
 
+  /** Exceeds the files that can be in flight, and leaves some for markers and a restart. */
+  static final long RESERVED_INODE_COUNT = 256;
+
+  /** Even a blob without which the log cannot commit leaves this many inodes. */
+  static final long MIN_FREE_INODE_COUNT = 8;
+
   private static final long STALLED_SYNC_US = 1_000_000;
 
   private final ReplicaContext context;
@@ -17,6 +24,7 @@ final class ReplicaHealth {
   private final PeerMonitor peers;
   private final LeaderProgress progress;
   private long freeBytes = Long.MAX_VALUE;
+  private boolean diskFull;
 
   ReplicaHealth(
       ReplicaContext context, LogStore store, PeerMonitor peers, LeaderProgress progress) {
@@ -26,12 +34,19 @@ final class ReplicaHealth {
     this.progress = progress;
   }
 
+  /** Returns whether {@code disk} may take another blob. */
+  static boolean hasReserve(Disk disk) {
+    return disk.getFreeBytes() >= RESERVED_BYTES
+        && disk.getFreeInodeCount() >= RESERVED_INODE_COUNT;
+  }
+
   void measureFreeBytes() {
     freeBytes = context.getDisk().getFreeBytes();
+    diskFull = !hasReserve(context.getDisk());
   }
 
   boolean isDiskFull() {
-    return freeBytes < RESERVED_BYTES;
+    return diskFull;
   }
 
   boolean canStoreEntries() {
@@ -77,7 +92,7 @@ final class ReplicaHealth {
 
   /** Returns the replicas whose full disks keep this one from storing a blob on a majority. */
   List<Integer> findFullReplicas() {
-    if (context.getDisk().getFreeBytes() < RESERVED_BYTES) {
+    if (!hasReserve(context.getDisk())) {
       return List.of(context.getConfig().replicaId());
     }
     return peers.getPeerIds().stream().anyMatch(this::acceptsBlobs)

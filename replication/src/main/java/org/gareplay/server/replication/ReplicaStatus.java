@@ -7,6 +7,9 @@ import java.util.List;
  *
  * @param leaderId -1 if no leader is known
  * @param missingFileCount segment files that are still to be fetched from a peer
+ * @param uncheckedEntryCount compacted entries whose files the replica has not looked for since its
+ *     start
+ * @param secondsUntilFull at the last minute's rate of video, or {@link Integer#MAX_VALUE}
  */
 public record ReplicaStatus(
     int replicaId,
@@ -16,7 +19,10 @@ public record ReplicaStatus(
     long appliedIndex,
     List<Integer> reachablePeerIds,
     int missingFileCount,
+    int uncheckedEntryCount,
     long freeBytes,
+    long freeInodeCount,
+    int secondsUntilFull,
     long lastSyncUs) {
   /** What the replica is doing. */
   public enum Role {

@@ -1,8 +1,11 @@
 package org.gareplay.server.replication;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -30,7 +33,7 @@ public final class ReplicatedLog {
   private static final int MAX_MAINTENANCE_ENTRY_COUNT = 5_090_000;
 
   /** Twice the segments that all publishers can have in flight. */
-  static final int MAX_LOADED_NOTE_COUNT = 1024;
+  public static final int MAX_LOADED_NOTE_COUNT = 1024;
 
   private static final long WAIT_WARNING_INTERVAL_US = 10_000_000;
 
@@ -71,12 +74,16 @@ public final class ReplicatedLog {
   private final PendingRestores restores;
   private final StatusExchange statuses;
   private final BlobStore blobs;
+  private final BlobCollector collector;
+  private final BlobScrubber scrubber;
   private final LogCompactor compactor;
   private final PendingEntries pending;
   private final ReplicaProblems problems;
   private @Nullable RaftDriver raft;
   private int appliedIndex;
   private int exemptEntryCount;
+  private int prefetchedIndex;
+  private byte @Nullable [] prefetchedFile;
   private boolean stopped;
   private boolean sealed;
   private boolean outdated;
@@ -100,7 +107,10 @@ public final class ReplicatedLog {
     health = new ReplicaHealth(context, store, peers, progress);
     restores = new PendingRestores(context, peers);
     statuses = new StatusExchange(context, store, peers, recovery, health, restores);
-    blobs = new BlobStore(context, store, peers);
+    BlobReferences references = new BlobReferences();
+    blobs = new BlobStore(context, peers, references);
+    collector = new BlobCollector(context, store, blobs, references);
+    scrubber = new BlobScrubber(context, store, blobs, references);
     compactor = new LogCompactor(context, store, blobs);
     pending = new PendingEntries(context, store, recovery.getLogs(), health, blobs);
     problems = new ReplicaProblems(context, store, peers, recovery, pending);
@@ -121,6 +131,8 @@ public final class ReplicatedLog {
         case RAFT -> raft.onMessage(replicaId, reader);
         case BLOB -> blobs.onBlob(replicaId, reader);
         case BLOB_ABSENT -> blobs.onBlobAbsent(replicaId, reader);
+        case BLOB_BARRIER_REQUEST -> collector.onRequest(replicaId, reader);
+        case BLOB_BARRIER_ANSWER -> collector.onAnswer(reader);
         default -> listener.onPeerMessage(replicaId, reader);
       }
     }
@@ -175,6 +187,11 @@ public final class ReplicatedLog {
     } while (driver.getNextTimerUs() <= context.getNowUs());
     progress.updateProblem(driver.isLeader(), isLeader());
     blobs.continueRepair();
+    collector.runDueStep(
+        driver.isLeader() && !isLeader() ? -1 : driver.getLeaderId(), appliedIndex, isCaughtUp());
+    if (collector.hasLoadedReferences()) {
+      scrubber.runDueStep(appliedIndex);
+    }
     compactor.runDueStep(appliedIndex, listener::createSummaryCodec);
   }
 
@@ -185,6 +202,7 @@ public final class ReplicatedLog {
       statuses.announceStop();
     }
     leaveRaft(listener);
+    completeDeletions();
   }
 
   private void leaveRaft(Listener listener) {
@@ -271,7 +289,10 @@ public final class ReplicatedLog {
 
   public long getNextTimerUs() {
     return Math.min(
-        statuses.getNextTimerUs(), raft == null ? Long.MAX_VALUE : raft.getNextTimerUs());
+        statuses.getNextTimerUs(),
+        raft == null
+            ? Long.MAX_VALUE
+            : Math.min(raft.getNextTimerUs(), collector.getNextTimerUs()));
   }
 
   /** Returns whether this replica leads and has applied every entry of the earlier terms. */
@@ -372,7 +393,9 @@ public final class ReplicatedLog {
             + fullReplicaIds
             + ": less than "
             + (ReplicaHealth.RESERVED_BYTES >> 20)
-            + " MiB free";
+            + " MiB or "
+            + ReplicaHealth.RESERVED_INODE_COUNT
+            + " inodes free";
   }
 
   /**
@@ -397,10 +420,11 @@ public final class ReplicatedLog {
 
   /**
    * Appends records that are not replicated to the log's file, where they share its syncs. Calls
-   * {@code onDurable} after the sync, or never if the disk is full.
+   * {@code onDurable} after the sync, or never if the disk is full or hung.
    */
   public void writeNotes(List<byte[]> notes, Runnable onDurable) {
-    if (context.getDisk().getFreeBytes() >= RaftDriver.VOTE_RESERVED_BYTES) {
+    if (context.getDisk().getFreeBytes() >= RaftDriver.VOTE_RESERVED_BYTES
+        && !store.isBacklogFull()) {
       notes.forEach(store::writeNote);
       store.runWhenDurable(onDurable);
     }
@@ -427,16 +451,47 @@ public final class ReplicatedLog {
 
   /** Returns the blob of an applied entry, or null while it is being repaired. */
   public @Nullable WireReader readBlob(int index) {
-    return blobs.readBlob(getBlobId(index));
+    return prefetchedFile != null && index == prefetchedIndex
+        ? BlobFiles.openValidFile(prefetchedFile)
+        : blobs.readBlob(getBlobId(index));
   }
 
-  /** Returns whether all peers also lack the blob for which {@link #readBlob} returned null. */
+  /**
+   * Reads an applied entry and its blob in the background, and then calls {@code reader}. Within
+   * that call, {@link #readBlob} does not wait for the disk unless the file is new or not intact.
+   */
+  public void prefetchBlob(int index, Runnable reader) {
+    Supplier<Map<Integer, BlobId>> idReader = store.createBlobIdReader(index, index);
+    context.runDiskTask(
+        () -> Optional.ofNullable(idReader.get().get(index)).map(blobs::readSyncedFile),
+        file -> {
+          prefetchedIndex = index;
+          prefetchedFile = file.orElse(null);
+          try {
+            reader.run();
+          } finally {
+            prefetchedFile = null;
+          }
+        },
+        failure -> reader.run());
+  }
+
+  /**
+   * Returns whether the blob for which {@link #readBlob} returned null is missing or corrupt on
+   * every replica. A file that cannot be read now is only unavailable.
+   */
   public boolean isBlobLost(int index) {
-    return blobs.isAbsentEverywhere(getBlobId(index));
+    return blobs.isLostEverywhere(getBlobId(index));
   }
 
+  /** Deletes the blob of an applied entry. Only a few files are unlinked in each event. */
   public void deleteBlob(int index) {
-    blobs.deleteBlob(getBlobId(index));
+    collector.deleteBlob(getBlobId(index));
+  }
+
+  /** Unlinks all files of {@link #deleteBlob} now. */
+  public void completeDeletions() {
+    collector.runDeletions(Integer.MAX_VALUE);
   }
 
   private BlobId getBlobId(int index) {
@@ -490,7 +545,10 @@ public final class ReplicatedLog {
         appliedIndex,
         peers.getReachablePeerIds(),
         blobs.getMissingCount(),
+        compactor.getUncheckedCount(),
         context.getDisk().getFreeBytes(),
+        context.getDisk().getFreeInodeCount(),
+        blobs.getForecast().estimateSecondsUntilFull(),
         context.getSyncDurationUs());
   }
 

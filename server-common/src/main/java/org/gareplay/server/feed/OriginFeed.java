@@ -255,8 +255,8 @@ public final class OriginFeed {
         clipSequence++;
         pagedEntries.add(record);
       } else if (sequence == outdatedSequence && record.getKeyIndex() >= keyIndex) {
-        outdatedSequence--;
         edge.onRecord(clock.toMatchUs(nowUs), record);
+        outdatedSequence--;
       }
     }
     if (clipSequence > previousSequence) {
@@ -275,7 +275,6 @@ public final class OriginFeed {
       }
       return;
     }
-    position = Math.max(position, message.position());
     recordsDueUs = nowUs + LEADER_TIMEOUT_US;
     AccessUpdate access = message.access();
     if (access != null) {
@@ -296,6 +295,8 @@ public final class OriginFeed {
         }
       }
     }
+    // After an exception above, the origin must send these records again.
+    position = Math.max(position, message.position());
   }
 
   public void onTimer(long nowUs) {

@@ -1,6 +1,7 @@
 package org.gareplay.server.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -8,8 +9,16 @@ import java.util.zip.CRC32C;
  * that began later has completed. Failures are thrown as {@link java.io.UncheckedIOException}.
  */
 public interface Disk extends AutoCloseable {
+  /** Stands for a file system that allocates inodes on demand. */
+  long UNLIMITED_INODE_COUNT = Integer.MAX_VALUE;
+
   /** Returns the file names in ascending order. */
   List<String> listFiles();
+
+  /** Like {@link #listFiles}, in any order, and without holding all names in memory. */
+  default void visitFiles(Consumer<String> visitor) {
+    listFiles().forEach(visitor);
+  }
 
   default boolean hasFile(String name) {
     return listFiles().contains(name);
@@ -47,6 +56,11 @@ public interface Disk extends AutoCloseable {
   void deleteFile(String name);
 
   long getFreeBytes();
+
+  /** Returns how many further files the file system can hold, however small they are. */
+  default long getFreeInodeCount() {
+    return UNLIMITED_INODE_COUNT;
+  }
 
   /** Selects all writes so far for the next {@link #completeSync}. */
   void beginSync();

@@ -15,19 +15,26 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Disk} in a directory that only one process at a time, and only its owner, may use. */
+/**
+ * A {@link Disk} in a directory that only one process at a time, and only its owner, may use. Any
+ * thread may list and read its files.
+ */
 public final class FileDisk implements Disk {
   public static final String LOCK_FILE = "lock";
 
@@ -42,6 +49,9 @@ public final class FileDisk implements Disk {
   /** Stays in the processor's cache between the read and the checksum. */
   private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
+  /** Bounds the descriptors of a sync that follows a hung one. Further files are opened again. */
+  private static final int MAX_OPEN_FILE_COUNT = 256;
+
   private interface FileOperation<T> {
     T run() throws IOException;
   }
@@ -51,6 +61,14 @@ public final class FileDisk implements Disk {
   private @Nullable ByteBuffer checksumBuffer;
   private Set<Path> modifiedPaths = new LinkedHashSet<>();
   private volatile Set<Path> syncingPaths = Set.of();
+
+  /**
+   * A descriptor of each modified file, opened before the first write. Linux can evict an inode
+   * that nothing holds open, and with it the write-back error that fsync must report.
+   */
+  private Map<Path, FileChannel> modifiedChannels = new HashMap<>();
+
+  private volatile Map<Path, FileChannel> syncingChannels = Map.of();
   private final AtomicInteger syncedFileCount = new AtomicInteger();
 
   /** Concurrent fsync calls share the file system's journal commits and the device's latency. */
@@ -119,15 +137,22 @@ public final class FileDisk implements Disk {
 
   @Override
   public List<String> listFiles() {
-    return runOperation(
+    List<String> names = new ArrayList<>();
+    visitFiles(names::add);
+    return names.stream().sorted().toList();
+  }
+
+  @Override
+  public void visitFiles(Consumer<String> visitor) {
+    runOperation(
         "",
         () -> {
           try (Stream<Path> paths = Files.list(directory)) {
-            return paths
+            paths
                 .map(path -> path.getFileName().toString())
                 .filter(name -> !name.equals(LOCK_FILE))
-                .sorted()
-                .toList();
+                .forEach(visitor);
+            return true;
           }
         });
   }
@@ -139,7 +164,18 @@ public final class FileDisk implements Disk {
 
   @Override
   public long getSize(String name) {
-    return directory.resolve(name).toFile().length();
+    return readSize(directory.resolve(name));
+  }
+
+  /** Unlike {@link java.io.File#length}, returns 0 only for an empty or missing file. */
+  static long readSize(Path file) {
+    try {
+      return Files.size(file);
+    } catch (NoSuchFileException e) {
+      return 0;
+    } catch (IOException e) {
+      throw wrapFailure(file, e);
+    }
   }
 
   @Override
@@ -178,7 +214,6 @@ public final class FileDisk implements Disk {
 
   @Override
   public void appendBytes(String name, byte[] bytes) {
-    modifiedPaths.add(directory.resolve(name));
     if (bytes.length == 0 || getSize(name) == 0) {
       modifiedPaths.add(directory);
     }
@@ -186,6 +221,7 @@ public final class FileDisk implements Disk {
         name,
         () -> {
           try (FileChannel channel = openForAppend(directory.resolve(name))) {
+            markModified(directory.resolve(name));
             writeFully(channel, ByteBuffer.wrap(bytes));
             return true;
           }
@@ -195,13 +231,13 @@ public final class FileDisk implements Disk {
   @Override
   public void rewriteFile(String name, long offset) {
     Path file = directory.resolve(name);
-    modifiedPaths.add(file);
     modifiedPaths.add(directory);
     runOperation(
         name,
         () -> {
           try (FileChannel channel =
               FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            markModified(file);
             long size = channel.size();
             for (long start = offset; start < size; start += REWRITE_CHUNK_BYTES) {
               ByteBuffer chunk =
@@ -214,6 +250,28 @@ public final class FileDisk implements Disk {
         });
   }
 
+  private void markModified(Path file) throws IOException {
+    modifiedPaths.add(file);
+    if (!modifiedChannels.containsKey(file) && modifiedChannels.size() < MAX_OPEN_FILE_COUNT) {
+      modifiedChannels.put(file, FileChannel.open(file));
+    }
+  }
+
+  /** Closes the descriptor of a file that has lost its name. */
+  private void releaseChannel(Path file) {
+    closeChannel(file, modifiedChannels.remove(file));
+  }
+
+  private static void closeChannel(Path file, @Nullable FileChannel channel) {
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      throw wrapFailure(file, e);
+    }
+  }
+
   @Override
   public void renameFile(String name, String newName) {
     Path source = directory.resolve(name);
@@ -222,15 +280,20 @@ public final class FileDisk implements Disk {
     if (modifiedPaths.remove(source)) {
       modifiedPaths.add(target);
     }
+    releaseChannel(target);
+    FileChannel channel = modifiedChannels.remove(source);
+    if (channel != null) {
+      modifiedChannels.put(target, channel);
+    }
   }
 
   @Override
   public void truncateFile(String name, long size) {
-    modifiedPaths.add(directory.resolve(name));
     runOperation(
         name,
         () -> {
           try (FileChannel channel = openForAppend(directory.resolve(name))) {
+            markModified(directory.resolve(name));
             return channel.truncate(size);
           }
         });
@@ -238,6 +301,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void deleteFile(String name) {
+    releaseChannel(directory.resolve(name));
     if (runOperation(name, () -> Files.deleteIfExists(directory.resolve(name)))) {
       modifiedPaths.add(directory);
     }
@@ -249,7 +313,14 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public long getFreeInodeCount() {
+    return Inodes.countFreeInodes(directory);
+  }
+
+  @Override
   public void beginSync() {
+    syncingChannels = modifiedChannels;
+    modifiedChannels = new HashMap<>();
     syncingPaths = modifiedPaths;
     modifiedPaths = new LinkedHashSet<>();
   }
@@ -268,8 +339,9 @@ public final class FileDisk implements Disk {
   }
 
   private void syncPath(Path path) {
-    try {
-      Directories.syncPath(path);
+    FileChannel heldChannel = syncingChannels.get(path);
+    try (FileChannel channel = heldChannel != null ? heldChannel : FileChannel.open(path)) {
+      channel.force(true);
       syncedFileCount.incrementAndGet();
     } catch (NoSuchFileException ignored) {
       // The file was deleted after it was written.
@@ -286,6 +358,7 @@ public final class FileDisk implements Disk {
   @Override
   public void close() {
     syncThreads.shutdown();
+    modifiedChannels.forEach(FileDisk::closeChannel);
     runOperation(
         LOCK_FILE,
         () -> {

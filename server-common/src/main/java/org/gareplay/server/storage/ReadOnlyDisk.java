@@ -29,7 +29,7 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public long getSize(String name) {
-    return directory.resolve(name).toFile().length();
+    return FileDisk.readSize(directory.resolve(name));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,15 @@ public final class MessageServer implements AutoCloseable {
    * ms, and edges would give up on the leader.
    */
   private static final int PUBLISHER_READS_PER_POLL = 2;
+
+  /** An edge is disconnected while the loop has this many of its bytes to handle. */
+  private static final int MAX_EDGE_INPUT_BYTES = 4 << 20;
+
+  /** The heap that a queued message takes besides its bytes. */
+  private static final int INPUT_OVERHEAD_BYTES = 128;
+
+  /** Stalled edges must not take the direct memory of the replicas' links, whose limit is -Xmx. */
+  private final WriteBudget edgeWrites = new WriteBudget(Runtime.getRuntime().maxMemory() / 4);
 
   private final Map<Role, String> tokens = new EnumMap<>(Role.class);
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
@@ -96,6 +106,7 @@ public final class MessageServer implements AutoCloseable {
   public void sendMessage(int connectionId, byte[] message) {
     Connection connection = connections.get(connectionId);
     if (connection != null && connection.getRole() == Role.EDGE && loop.inEventLoop()) {
+      edgeWrites.onWrite(message.length);
       batcher.addMessage(connection, new OutboundMessage(message));
       if (message.length >= MIN_URGENT_BYTES) {
         batcher.submitWrites();
@@ -118,6 +129,8 @@ public final class MessageServer implements AutoCloseable {
   }
 
   private final class AcceptedPeer extends PeerHandler {
+    private final AtomicLong queuedInputBytes = new AtomicLong();
+
     @Override
     @Nullable Connection onHandshake(Channel channel, String text) {
       if (closed) {
@@ -134,6 +147,7 @@ public final class MessageServer implements AutoCloseable {
           if (token.getKey() == Role.EDGE) {
             // The edge sends nothing until it is accepted.
             channel.pipeline().addLast(new FrameEncoder());
+            edgeWrites.addChannel(channel);
             EventLoops.moveChannel(channel, edgeWorkers, () -> acceptPeer(channel, connection));
           } else {
             if (token.getKey() == Role.PUBLISHER) {
@@ -177,7 +191,17 @@ public final class MessageServer implements AutoCloseable {
 
     @Override
     void onMessage(Connection connection, byte[] message) {
-      runOnLoop(connection, () -> handler.onMessage(connection, message));
+      int costBytes = INPUT_OVERHEAD_BYTES + message.length;
+      if (queuedInputBytes.getAndAdd(costBytes) > MAX_EDGE_INPUT_BYTES) {
+        connection.close();
+        return;
+      }
+      runOnLoop(
+          connection,
+          () -> {
+            queuedInputBytes.addAndGet(-costBytes);
+            handler.onMessage(connection, message);
+          });
     }
 
     @Override

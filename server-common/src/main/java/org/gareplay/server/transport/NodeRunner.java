@@ -3,7 +3,6 @@ package org.gareplay.server.transport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,8 +26,13 @@ import org.slf4j.LoggerFactory;
 public final class NodeRunner implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(NodeRunner.class);
 
+  /** One for the scrubber, and the others for edges' fetches. */
+  private static final int READ_THREAD_COUNT = 4;
+
   private final EventLoop loop;
+  private final InputQueue requests;
   private final ExecutorService syncThread;
+  private final ExecutorService readThreads;
   private final Disk disk;
   private final LongSupplier clockUs;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -39,6 +43,10 @@ public final class NodeRunner implements AutoCloseable {
     disk = new FileDisk(directory);
     loop = EventLoops.createEventLoop(name);
     syncThread = Executors.newSingleThreadExecutor(new DefaultThreadFactory(name + "-fsync", true));
+    readThreads =
+        Executors.newFixedThreadPool(
+            READ_THREAD_COUNT, new DefaultThreadFactory(name + "-read", true));
+    requests = new InputQueue(loop, 1);
   }
 
   public EventLoop getLoop() {
@@ -74,6 +82,19 @@ public final class NodeRunner implements AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #submitEvent}, but the loop serves its sockets and timers between two requests, so
+   * that any number of them delays those by one at most.
+   */
+  public void submitRequest(LongConsumer event) {
+    requests.execute(() -> runEvent(event));
+  }
+
+  /** Runs {@code task} on another thread, and then submits {@code onDone}. */
+  public void submitRead(Runnable task, LongConsumer onDone) {
+    runInBackground(readThreads, task, onDone);
+  }
+
   /** Runs an event now. Must be called on the loop. */
   public void runEvent(LongConsumer event) {
     if (termination.isDone()) {
@@ -92,15 +113,25 @@ public final class NodeRunner implements AutoCloseable {
 
   public void requestSync(long minDurationUs, LongConsumer onSynced) {
     long earliestEndNs = System.nanoTime() + 1000 * minDurationUs;
-    syncThread.execute(
+    runInBackground(
+        syncThread,
+        () -> {
+          disk.completeSync();
+          while (earliestEndNs - System.nanoTime() > 0) {
+            LockSupport.parkNanos(earliestEndNs - System.nanoTime());
+          }
+        },
+        onSynced);
+  }
+
+  /** Any failure of {@code task} stops the state machine, which would otherwise wait for ever. */
+  private void runInBackground(ExecutorService executor, Runnable task, LongConsumer onDone) {
+    executor.execute(
         () -> {
           try {
-            disk.completeSync();
-            while (earliestEndNs - System.nanoTime() > 0) {
-              LockSupport.parkNanos(earliestEndNs - System.nanoTime());
-            }
-            submitEvent(onSynced);
-          } catch (UncheckedIOException e) {
+            task.run();
+            submitEvent(onDone);
+          } catch (RuntimeException | Error e) {
             submitEvent(
                 nowUs -> {
                   throw e;
@@ -123,6 +154,7 @@ public final class NodeRunner implements AutoCloseable {
     EventLoops.stopEventLoop(loop);
     termination.complete(null);
     syncThread.shutdown();
+    readThreads.shutdown();
     try {
       if (syncThread.awaitTermination(5, TimeUnit.SECONDS)
           && !termination.isCompletedExceptionally()) {

@@ -1,8 +1,11 @@
 package org.gareplay.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,27 @@ class DiskContractTest {
       disk.completeSync();
       assertThat(disk.getSize("b")).isZero();
       assertThat(disk.listFiles()).containsExactly("a");
+    }
+  }
+
+  @Test
+  void shouldNotReportAnInaccessibleFileAsEmpty() throws IOException {
+    Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+    try (Disk disk = new FileDisk(directory)) {
+      assertThatThrownBy(() -> disk.getSize("loop")).isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  /** A file that has lost its name can be synced only through a descriptor from before. */
+  @Test
+  void shouldSyncThroughADescriptorFromBeforeTheWrite() throws IOException {
+    try (Disk disk = new FileDisk(directory)) {
+      disk.appendBytes("a", new byte[] {1});
+      disk.beginSync();
+      disk.renameFile("a", "b");
+      disk.completeSync();
+
+      assertThat(disk.getSyncedFileCount()).as("the file and its directory").isEqualTo(2);
     }
   }
 

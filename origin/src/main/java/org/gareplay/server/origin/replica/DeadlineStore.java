@@ -12,7 +12,8 @@ import org.gareplay.server.replication.ReplicatedLog;
 
 /**
  * Keeps the deadlines that leaders have proposed on this replica's disk, until an entry records
- * them.
+ * them. A replica that applies no entries keeps only the latest, as a restart does: far fewer
+ * segments can be in flight, so the committed log has the earlier ones.
  */
 public final class DeadlineStore {
   private record Proposal(int term, SegmentDeadline deadline) {
@@ -43,7 +44,6 @@ public final class DeadlineStore {
 
   /** Calls {@code onDurable} after the sync, or never if the disk is full. */
   void storeProposals(int term, List<SegmentDeadline> deadlines, Runnable onDurable) {
-    removeRecordedProposals();
     List<Proposal> proposals =
         deadlines.stream().map(deadline -> new Proposal(term, deadline)).toList();
     proposals.forEach(this::mergeProposal);
@@ -58,24 +58,31 @@ public final class DeadlineStore {
 
   /** Writes the proposals that the log may lack, for the leader's {@link #readReport}. */
   void writeReport(WireWriter out) {
-    removeRecordedProposals();
+    proposalsBySegment.values().removeIf(this::isRecorded);
     out.writeList(proposalsBySegment.values(), Proposal::writeProposal);
   }
 
   void readReport(WireReader in) {
-    in.readList(Integer.MAX_VALUE, Proposal::readFrom).forEach(this::mergeProposal);
+    for (Proposal proposal : in.readList(Integer.MAX_VALUE, Proposal::readFrom)) {
+      // Only a leader can identify the obsolete proposals, which must not evict current ones.
+      if (log.isLeader() && !isRecorded(proposal)) {
+        mergeProposal(proposal);
+      }
+    }
   }
 
   private void mergeProposal(Proposal proposal) {
-    proposalsBySegment.merge(
-        proposal.deadline.segment(),
-        proposal,
-        (first, second) -> second.term > first.term ? second : first);
+    SegmentId segment = proposal.deadline.segment();
+    Proposal previous = proposalsBySegment.remove(segment);
+    proposalsBySegment.put(
+        segment, previous == null || proposal.term > previous.term ? proposal : previous);
+    if (proposalsBySegment.size() > ReplicatedLog.MAX_LOADED_NOTE_COUNT) {
+      proposalsBySegment.remove(proposalsBySegment.keySet().iterator().next());
+    }
   }
 
-  private void removeRecordedProposals() {
-    proposalsBySegment
-        .keySet()
-        .removeIf(segment -> state.isSaved(segment) && state.hasRecordedDeadline(segment));
+  private boolean isRecorded(Proposal proposal) {
+    SegmentId segment = proposal.deadline.segment();
+    return state.isSaved(segment) && state.hasRecordedDeadline(segment);
   }
 }

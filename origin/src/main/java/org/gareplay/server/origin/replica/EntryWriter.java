@@ -1,7 +1,6 @@
 package org.gareplay.server.origin.replica;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
@@ -48,10 +47,11 @@ public final class EntryWriter {
     deadlines.add(deadline);
   }
 
+  /** Has no effect if it throws because {@code change} does not fit an entry. */
   public void proposeChange(Change change, @Nullable BlobId blob) {
+    proposeEntry(change, List.of(), null, blob);
     // One sync then stores both copies on the leader.
     accessBackup.addChange(change);
-    proposeEntry(change, List.of(), null, blob);
   }
 
   public void proposeWithheldCount(WithheldSegments withheld) {
@@ -63,16 +63,16 @@ public final class EntryWriter {
       List<OriginMessage.SectorPeak> changedPeaks,
       @Nullable WithheldSegments withheld,
       @Nullable BlobId blob) {
-    List<SegmentDeadline> batch = new ArrayList<>();
-    while (!deadlines.isEmpty() && batch.size() < MatchEntry.MAX_DEADLINE_COUNT) {
-      batch.add(deadlines.remove());
-    }
-    lastProposalMs = time.getNowMs();
+    List<SegmentDeadline> batch = deadlines.stream().limit(MatchEntry.MAX_DEADLINE_COUNT).toList();
+    long nowMs = time.getNowMs();
     log.proposeEntry(
-        new MatchEntry(
-                lastProposalMs, time.getWallOffsetMs(), change, batch, changedPeaks, withheld)
+        new MatchEntry(nowMs, time.getWallOffsetMs(), change, batch, changedPeaks, withheld)
             .toBytes(),
         blob);
+    lastProposalMs = nowMs;
+    for (int count = batch.size(); count > 0; count--) {
+      deadlines.remove();
+    }
   }
 
   /** Writes the pending deadlines and peaks to the log. The leader's pings provide the timer. */

@@ -3,11 +3,14 @@ package org.gareplay.server.origin.service;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.FeedSelection;
@@ -63,6 +66,12 @@ public final class EdgeFeedService {
   private static final double TAKEOVER_BURST_BYTES = 2 << 16;
 
   private static final int MAX_CACHED_BYTES = 32 << 20;
+
+  /** The segments that may wait for the disk. An edge repeats a fetch that exceeds this. */
+  private static final int MAX_FETCH_COUNT = 1024;
+
+  /** Each read holds a whole file in memory until the replica's thread has answered it. */
+  private static final int MAX_READ_COUNT = 4;
 
   private static final class Subscriber {
     int edgeId;
@@ -120,6 +129,10 @@ public final class EdgeFeedService {
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
+  /** The edges that wait for each segment, oldest fetch first. */
+  private final Map<SegmentId, Set<Integer>> connectionIdsByFetch = new LinkedHashMap<>();
+
+  private final Set<SegmentId> readingSegments = new HashSet<>();
   private final TokenBucket takeoverAllowance = new TokenBucket();
   private @Nullable Client broadcaster;
   private long replayBudgetUsedUntilUs = Long.MIN_VALUE;
@@ -347,30 +360,69 @@ public final class EdgeFeedService {
       return;
     }
     for (SegmentId next : state.listSegments(requested.streamId(), requested.number(), 1)) {
-      SegmentId rendition = next.withRendition(requested.rendition());
       if (state.hasKnownDeadline(next)) {
-        sendSegment(connectionId, state.isSaved(rendition) ? rendition : next);
+        fetchSegment(connectionId, next.withRendition(requested.rendition()));
       }
     }
   }
 
-  private void sendSegment(int connectionId, SegmentId segment) {
+  private void fetchSegment(int connectionId, SegmentId segment) {
+    Set<Integer> waitingIds = connectionIdsByFetch.get(segment);
+    byte[] answer = findCachedAnswer(segment);
+    if (answer != null) {
+      host.sendToClient(connectionId, answer);
+    } else if (waitingIds != null) {
+      waitingIds.add(connectionId);
+    } else if (connectionIdsByFetch.size() < MAX_FETCH_COUNT) {
+      connectionIdsByFetch.put(segment, new LinkedHashSet<>(List.of(connectionId)));
+      startReads();
+    }
+  }
+
+  private void startReads() {
+    for (SegmentId segment : List.copyOf(connectionIdsByFetch.keySet())) {
+      if (readingSegments.size() >= MAX_READ_COUNT) {
+        return;
+      }
+      if (!connectionIdsByFetch.containsKey(segment) || readingSegments.contains(segment)) {
+        continue;
+      }
+      if (state.isSaved(segment.withRendition(0))) {
+        readingSegments.add(segment);
+        log.prefetchBlob(state.getLogIndex(segment), () -> completeFetch(segment));
+      } else {
+        connectionIdsByFetch.remove(segment);
+      }
+    }
+  }
+
+  /** A segment without that rendition is answered with its top one. */
+  private void completeFetch(SegmentId segment) {
+    readingSegments.remove(segment);
+    Set<Integer> connectionIds = Objects.requireNonNull(connectionIdsByFetch.remove(segment));
+    // The video may have been withdrawn or deleted during the read.
+    OriginMessage.StoredSegment stored =
+        state.isPublic(segment.streamId()) && state.isSaved(segment.withRendition(0))
+            ? state.readSegment(state.isSaved(segment) ? segment : segment.withRendition(0))
+            : null;
+    if (stored != null) {
+      byte[] answer = stored.toBytes();
+      if (findCachedAnswer(segment) == null) {
+        cacheAnswer(segment, answer);
+      }
+      connectionIds.forEach(connectionId -> host.sendToClient(connectionId, answer));
+    }
+    startReads();
+  }
+
+  private byte @Nullable [] findCachedAnswer(SegmentId segment) {
     if (cachedDirectory != state.getDirectoryRecord()) {
       // The directory may have retired the key that signed the cached manifests.
       cachedDirectory = state.getDirectoryRecord();
       segmentCache.clear();
       cachedBytes = 0;
     }
-    byte[] answer = segmentCache.get(segment);
-    if (answer == null) {
-      OriginMessage.StoredSegment stored = state.readSegment(segment);
-      if (stored == null) {
-        return;
-      }
-      answer = stored.toBytes();
-      cacheAnswer(segment, answer);
-    }
-    host.sendToClient(connectionId, answer);
+    return segmentCache.get(segment);
   }
 
   private void cacheAnswer(SegmentId segment, byte[] answer) {

@@ -1,10 +1,13 @@
 package org.gareplay.server.origin.service;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.message.OriginMessage;
@@ -235,12 +238,20 @@ public final class IngestService {
     }
     try {
       addChunk(session, stream.streamId(), message);
-      session.nextSequence++;
     } catch (IllegalArgumentException e) {
-      session.rejectSegment(
-          new Refusal(
-              message.capture().token(), Refusal.Action.DISCARD, String.valueOf(e.getMessage())));
+      // The fault is the origin's, so the publisher keeps the segment, and sends it again.
+      session.builder = null;
+      session.nextSequence = PublisherSession.NO_SEQUENCE;
+      throw e;
     }
+    if (message.chunk().isEndOfSegment()) {
+      startReplication();
+    }
+  }
+
+  private static void discardSegment(
+      PublisherSession session, OriginMessage.Chunk message, String reason) {
+    session.rejectSegment(new Refusal(message.capture().token(), Refusal.Action.DISCARD, reason));
   }
 
   private boolean isDuplicate(PublisherSession session, int streamId, OriginMessage.Chunk message) {
@@ -253,6 +264,11 @@ public final class IngestService {
     CaptureChunk chunk = message.chunk();
     SegmentBuilder builder = session.builder;
     if (builder == null) {
+      if (!numbering.isDecodable(session, streamId, message)) {
+        discardSegment(
+            session, message, "segment has no key frame, and its predecessor was not saved");
+        return;
+      }
       builder =
           new SegmentBuilder(
               streamId,
@@ -263,8 +279,15 @@ public final class IngestService {
               context.getRandom());
       session.builder = builder;
     }
-    builder.addChunk(
-        chunk,
+    Map<GenerationInfo, byte[]> contentsByGeneration = new LinkedHashMap<>();
+    try {
+      builder.addChunk(chunk, contentsByGeneration::put);
+    } catch (IllegalArgumentException e) {
+      discardSegment(session, message, String.valueOf(e.getMessage()));
+      return;
+    }
+    session.nextSequence++;
+    contentsByGeneration.forEach(
         (generation, content) ->
             feed.pushGeneration(
                 new GenerationAnnouncement(generation, chunk.keyFrame(), chunk.isEndOfSegment()),
@@ -282,7 +305,6 @@ public final class IngestService {
                   message.endOfFeed(),
                   session.publisherId),
               context.getNowUs()));
-      startReplication();
     }
   }
 

@@ -19,20 +19,24 @@ final class SegmentNumbering {
     this.time = time;
   }
 
-  /** Numbers the segment that starts with {@code message}. */
+  /** Returns whether the segment of {@code message} has a key frame or follows the newest one. */
+  boolean isDecodable(PublisherSession session, int streamId, OriginMessage.Chunk message) {
+    SegmentIndex index = state.getIndex(streamId);
+    CompleteSegment newest = session.getNewestSegment();
+    long previousToken = message.capture().previousToken();
+    return message.chunk().keyFrame()
+        || (newest != null
+            ? previousToken == newest.token()
+            : index.getLatest() != null && previousToken == index.getToken(index.getCount() - 1));
+  }
+
+  /** Numbers the segment that starts with {@code message}, which must be decodable. */
   CaptureInterval chooseInterval(
       PublisherSession session, int streamId, OriginMessage.Chunk message) {
     SegmentIndex index = state.getIndex(streamId);
     CompleteSegment newest = session.getNewestSegment();
     SavedSegment previous = newest == null ? index.getLatest() : newest.result().segment();
     boolean keyFrame = message.chunk().keyFrame();
-    if (!keyFrame
-        && (previous == null
-            || message.capture().previousToken()
-                != (newest == null ? index.getToken(index.getCount() - 1) : newest.token()))) {
-      throw new IllegalArgumentException(
-          "segment has no key frame, and its predecessor was not saved");
-    }
     int segmentMs = message.format().segmentMs();
     CaptureTime captured = state.getClockJumps().findCaptureTime(message.capture());
     boolean timed = captured.isKnown();

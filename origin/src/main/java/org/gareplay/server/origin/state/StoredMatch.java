@@ -50,6 +50,7 @@ public final class StoredMatch {
         throw new StorageFormatException("log entry " + index + " is malformed: " + e.getMessage());
       }
     }
+    stored.log().completeDeletions();
     config = stored.config();
     entryCount = stored.entryCount();
     commitIndex = stored.commitIndex();
