@@ -1,5 +1,11 @@
 package org.gareplay.server.origin;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.protocol.access.Revocation;
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +35,22 @@ class InternalFailureTest extends ThreeReplicaFixture {
     assertThat(failed).isTrue();
     assertThat(cluster.refusals).isEmpty();
     assertThat(cluster.acknowledged).hasSameSizeAs(cluster.capturedHashes);
+  }
+
+  /** The first count exceeds a log entry, and the second a list of the forwarded request. */
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 70_000})
+  void shouldRefuseOnlyTheCommandThatCannotBeEncoded(int revocationCount) {
+    List<Revocation> revocations =
+        IntStream.range(0, revocationCount).mapToObj(id -> new Revocation(id, 1)).toList();
+    int term = cluster.getOrigin(leaderId).getStatus().replica().term();
+    CommandResult result =
+        cluster.executeCommand(followerId, new Command.RevokeTickets(revocations));
+
+    assertThat(result.status()).isEqualTo(CommandResult.Status.UNAVAILABLE);
+    assertThat(result.message()).containsAnyOf("entry size", "limit is 65535");
+    cluster.executeCommand(followerId, new Command.CutClip("goal", "", "live", 0, 0)).requireOk();
+    assertThat(cluster.getOrigin(leaderId).getStatus().replica().term()).isEqualTo(term);
   }
 
   @Test

@@ -215,9 +215,14 @@ public record Clip(
 
   /** Returns a copy for each angle of a moment, with its content; for another clip, only itself. */
   public List<Clip> listAngles() {
+    return moment == null ? List.of(this) : listContents().stream().map(this::withContent).toList();
+  }
+
+  /** Returns the content of each of {@link #listAngles}. */
+  public List<Content> listContents() {
     return moment == null
-        ? List.of(this)
-        : moment.video().angles().stream().map(Content::fromAngle).map(this::withContent).toList();
+        ? List.of(content)
+        : moment.video().angles().stream().map(Content::fromAngle).toList();
   }
 
   /** Returns the record that phones get. */

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin.entry;
 
+import java.nio.charset.StandardCharsets;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,12 @@ public record CommandRequest(
           in.readInt64(),
           in.readInt32(),
           in.readInt32(),
-          new CommandResult(CommandResult.Status.valueOf(in.readString()), in.readString()));
+          new CommandResult(CommandResult.Status.valueOf(in.readString()), new String(in.readBlob(), StandardCharsets.UTF_8)));
     }
 
     public void writeTo(WireWriter out) {
       out.writeInt64(requestId).writeInt32(term).writeInt32(logIndex);
-      out.writeString(result.status().name()).writeString(result.message());
+      out.writeString(result.status().name()).writeBlob(result.message().getBytes(StandardCharsets.UTF_8));
     }
   }
 

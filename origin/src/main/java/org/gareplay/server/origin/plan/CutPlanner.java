@@ -79,7 +79,7 @@ final class CutPlanner {
     Clip.Content content = cutter.selectBefore(outMs, outMs - startMs);
     long inMs = Math.max(cutter.getInMs(content), startMs);
     List<Clip> overlapping =
-        state.getCatalogue().listAngles(angle -> angle.content().overlaps(content));
+        state.getCatalogue().listOverlappingAngles(content);
     Clip merged = null;
     for (Clip clip : overlapping) {
       long clipInMs = cutter.getInMs(clip.content());

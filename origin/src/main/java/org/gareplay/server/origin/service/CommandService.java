@@ -1,5 +1,9 @@
 package org.gareplay.server.origin.service;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.gareplay.server.storage.StorageFormatException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -50,6 +54,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandService {
   private static final int REMEMBERED_REQUEST_COUNT = 20_000;
+  private static final long MAINTENANCE_RETRY_INTERVAL_US = 1_000_000;
+  private static final Logger logger = LoggerFactory.getLogger(CommandService.class);
 
   /** A command in the leader's queue. */
   private record QueuedRequest(int replicaId, CommandRequest request) {}
@@ -74,6 +80,8 @@ public final class CommandService {
 
   /** The one request that is being replicated, or 0. The next is planned on its outcome. */
   private long committingRequestId;
+
+  private long maintenanceResumesUs;
 
   public CommandService(
       Replica replica,
@@ -205,14 +213,45 @@ public final class CommandService {
     if (committingRequestId == 0 && access.isReleaseDue() && log.findSpaceProblem(false) == null) {
       proposeChange(new Change(drawMaintenanceId(), null, null).withAccess(access.planRelease()));
     }
-    Change due = committingRequestId == 0 ? maintenance.pollChange(this::drawMaintenanceId) : null;
-    if (due != null && log.findSpaceProblem(false) == null) {
-      proposeChange(due);
+    if (committingRequestId == 0 && context.getNowUs() >= maintenanceResumesUs) {
+      proposeDueMaintenance();
     }
     QueuedRequest next;
     while (committingRequestId == 0 && (next = findNextRequest()) != null) {
       requests.remove(next.request.id());
       executeRequest(next.replicaId, next.request);
+    }
+  }
+
+  private void proposeDueMaintenance() {
+    try {
+      Change due = maintenance.pollChange(this::drawMaintenanceId);
+      if (due != null && log.findSpaceProblem(false) == null) {
+        proposeChange(due);
+      }
+    } catch (RuntimeException e) {
+      reportPlanningFailure("a maintenance change", e);
+      maintenanceResumesUs = context.getNowUs() + MAINTENANCE_RETRY_INTERVAL_US;
+    }
+  }
+
+  /**
+   * Planning changes no state, so its failure must not stop this leader, nor the next one that gets
+   * the same command. A failure of the disk does stop the replica, and is thrown again.
+   */
+  private static void reportPlanningFailure(String subject, RuntimeException failure) {
+    if (failure instanceof UncheckedIOException || failure instanceof StorageFormatException) {
+      throw failure;
+    }
+    logger.error("Cannot plan {}", subject, failure);
+  }
+
+  private boolean isDue(Command command) {
+    try {
+      return planner.isDue(command);
+    } catch (RuntimeException e) {
+      reportPlanningFailure(command.getClass().getSimpleName(), e);
+      return true;
     }
   }
 
@@ -231,7 +270,7 @@ public final class CommandService {
       if (command.hasBlob()) {
         firstWithBlob = firstWithBlob == null ? queued : firstWithBlob;
       } else if ((publishersKnown || !(command instanceof Command.RemoveStream))
-          && planner.isDue(command)) {
+          && isDue(command)) {
         return queued;
       }
     }
@@ -251,6 +290,11 @@ public final class CommandService {
         result = executeCommand(request.id(), request.command(), request.actor());
       } catch (CommandException e) {
         result = e.toResult();
+      } catch (RuntimeException e) {
+        reportPlanningFailure(request.command().getClass().getSimpleName(), e);
+        committingRequestId = 0;
+        // No client discards its data after this status.
+        result = new CommandResult(Status.UNAVAILABLE, "the leader cannot plan the command: " + e);
       }
       if (result == null) {
         return;
@@ -327,8 +371,8 @@ public final class CommandService {
   }
 
   private void proposeChange(Change change) {
-    committingRequestId = change.requestId();
     entries.proposeChange(change, null);
+    committingRequestId = change.requestId();
   }
 
   /** Proposes one entry per segment. Only the last completes the request. */

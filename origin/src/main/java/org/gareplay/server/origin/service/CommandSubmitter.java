@@ -157,9 +157,14 @@ final class CommandSubmitter {
             submission.actor);
     if (leaderId == context.getConfig().replicaId()) {
       localLeader.accept(request);
-    } else {
+      return;
+    }
+    try {
       log.sendPeerMessage(
           leaderId, out -> request.writeTo(PeerMessageKind.COMMAND_REQUEST.writeTo(out)));
+    } catch (IllegalArgumentException e) {
+      submission.result =
+          new CommandResult(Status.UNAVAILABLE, "the command cannot be encoded: " + e.getMessage());
     }
   }
 

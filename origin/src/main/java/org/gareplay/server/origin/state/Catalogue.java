@@ -31,6 +31,7 @@ public final class Catalogue {
 
   private final List<Clip> clips = new ArrayList<>();
   private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final ClipRanges ranges = new ClipRanges();
   private final List<Integer> entryLogIndexes = new ArrayList<>();
 
   private final Map<String, Integer> sequencesByName = new HashMap<>();
@@ -50,6 +51,9 @@ public final class Catalogue {
       clips.add(clip);
     } else if (clips.set(index, clip).state() == Clip.State.PENDING) {
       pendingCount--;
+    }
+    for (Clip.Content angle : clip.listContents()) {
+      ranges.addContent(index == null ? clips.size() - 1 : index, angle);
     }
     if (clip.state() == Clip.State.PENDING) {
       pendingCount++;
@@ -172,13 +176,14 @@ public final class Catalogue {
     return listClips(filter, Integer.MAX_VALUE, Integer.MAX_VALUE).clips;
   }
 
-  /** Like {@link #listClips(Predicate)}, but tests and returns each angle of a moment by itself. */
-  public List<Clip> listAngles(Predicate<Clip> filter) {
+  /** Returns the clips, and each angle of a moment by itself, that overlap {@code content}, newest first. */
+  public List<Clip> listOverlappingAngles(Clip.Content content) {
     List<Clip> matches = new ArrayList<>();
-    for (int index = clips.size() - 1; index >= 0; index--) {
-      for (Clip angle : clips.get(index).listAngles()) {
-        if (filter.test(angle)) {
-          matches.add(angle);
+    for (int index : ranges.findCandidates(content)) {
+      Clip clip = clips.get(index);
+      for (Clip.Content angle : clip.listContents()) {
+        if (angle.overlaps(content)) {
+          matches.add(clip.withContent(angle));
         }
       }
     }
