@@ -14,6 +14,9 @@ tests:
       - {series: 'gareplay_notices{instance="a"}', values: 0x20 1x20}
       - {series: 'gareplay_origin_healthy{instance="a"}', values: 1x20 0x20}
       - {series: 'gareplay_origin_recently_dropped_video_seconds{instance="a"}', values: 0x20 1x20}
+      - {series: 'gareplay_origin_disk_free_bytes{instance="a"}', values: 2e9x20 1e9x20}
+      - {series: 'gareplay_origin_disk_free_inodes{instance="b"}', values: 20000x20 9000x20}
+      - {series: 'gareplay_origin_disk_remaining_seconds{instance="c"}', values: 2000x20 1700x20}
       - {series: 'gareplay_origin_withheld_segments{instance="a"}', values: 0x20 3x20}
       - {series: 'gareplay_edge_origin_connected{instance="a"}', values: 1x20 0x20}
       - {series: 'gareplay_edge_receipts_stored{instance="a"}', values: 1x20 0x20}
@@ -29,6 +32,7 @@ tests:
           - {labels: '{alertname="GaReplayProblem"}', value: 1}
           - {labels: '{alertname="GaReplayNotice"}', value: 1}
           - {labels: '{alertname="GaReplayOriginUnhealthy"}', value: 1}
+          - {labels: '{alertname="GaReplayOriginDiskLow"}', value: 3}
           - {labels: '{alertname="GaReplayVideoDropped"}', value: 1}
           - {labels: '{alertname="GaReplayVideoWithheld"}', value: 1}
           - {labels: '{alertname="GaReplayEdgeDisconnected"}', value: 1}

@@ -25,6 +25,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The origin replica {{ $labels.instance }} passes no video on."
+      - alert: GaReplayOriginDiskLow
+        expr: >-
+          gareplay_origin_disk_free_bytes < 2^30 or gareplay_origin_disk_free_inodes < 10000
+          or gareplay_origin_disk_remaining_seconds < 1800
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The origin replica {{ $labels.instance }} is running out of disk space or inodes."
       - alert: GaReplayVideoDropped
         expr: gareplay_origin_recently_dropped_video_seconds > 0
         labels: {severity: critical}

@@ -41,6 +41,10 @@ final class ProblemRules {
   /** Skew costs no video, but one of this size means that NTP has failed. */
   private static final long MAX_CLOCK_SKEW_MS = 1000;
 
+  private static final long MIN_FREE_BYTES = 1 << 30;
+  private static final long MIN_FREE_INODE_COUNT = 10_000;
+  private static final int MIN_SECONDS_UNTIL_FULL = 1800;
+
   private ProblemRules() {}
 
   private static boolean isSavingVideo(OriginStatus origin) {
@@ -302,8 +306,24 @@ final class ProblemRules {
           origin.replica().missingFileCount()
               + " segment file(s) are missing or corrupt; keep the other replicas' disks");
     }
+    ReplicaStatus replica = origin.replica();
+    if (replica.freeBytes() < MIN_FREE_BYTES
+        || replica.freeInodeCount() < MIN_FREE_INODE_COUNT
+        || replica.secondsUntilFull() < MIN_SECONDS_UNTIL_FULL) {
+      problems.add(describeFreeSpace(replica));
+    }
     problems.addAll(listClockProblems(origin.clockSkewMs()));
     return problems;
+  }
+
+  private static String describeFreeSpace(ReplicaStatus replica) {
+    return "the disk has only %d MiB and %d inodes free%s; enlarge it, or delete other files"
+        .formatted(
+            replica.freeBytes() >> 20,
+            replica.freeInodeCount(),
+            replica.secondsUntilFull() < MIN_SECONDS_UNTIL_FULL
+                ? ", which the video fills in " + replica.secondsUntilFull() / 60 + " min"
+                : "");
   }
 
   /** Omits the links of a replica that is lost or reports a problem, which has its own line. */

@@ -96,6 +96,39 @@ class ProblemRulesTest {
     assertThat(ProblemRules.listOutages(status, List.of(), List.of())).hasSize(expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1024, 10000, 1800, ''",
+    "1023, 10000, 1800, only 1023 MiB",
+    "1024, 9999, 1800, 9999 inodes free;",
+    "50000, 10000, 1799, fills in 29 min"
+  })
+  void shouldWarnBeforeADiskOrItsInodesRunOut(
+      long freeMib, long freeInodeCount, int secondsUntilFull, String expectedText) {
+    ReplicaStatus replica =
+        new ReplicaStatus(
+            0,
+            ReplicaStatus.Role.LEADER,
+            0,
+            1,
+            1,
+            List.of(),
+            0,
+            0,
+            freeMib << 20,
+            freeInodeCount,
+            secondsUntilFull,
+            0);
+    OriginStatus origin =
+        new OriginStatus(replica, null, 0, 0, 0, 0, 0, 0, List.of(), List.of(), IngestStatus.NONE);
+    DeploymentStatus status =
+        new DeploymentStatus(List.of(new Node<>(0, URL, origin, null)), List.of());
+
+    assertThat(ProblemRules.listWarnings(status, List.of(), List.of()))
+        .hasSize(expectedText.isEmpty() ? 0 : 1)
+        .allMatch(warning -> warning.contains(expectedText));
+  }
+
   @Test
   void shouldCountABlockOnceIfTwoEdgesReportIt() {
     RecentActivity.Block block =

@@ -45,6 +45,14 @@ final class OriginMetrics {
         "Free space of the data directory",
         status -> status.replica().freeBytes());
     registerGauge(
+        "disk.free.inodes",
+        "Free inodes of the data directory",
+        status -> status.replica().freeInodeCount());
+    registerGauge(
+        "disk.remaining.seconds",
+        "Time until the last minute's rate of video fills the disk or its inodes",
+        status -> status.replica().secondsUntilFull());
+    registerGauge(
         "fsync.seconds",
         "Duration of the latest fsync",
         status -> status.replica().lastSyncUs() / 1e6);

@@ -891,5 +891,8 @@ components:
             applied_index: {type: integer}
             reachable_peer_ids: {type: array, items: {type: integer}}
             missing_file_count: {type: integer}
+            unchecked_entry_count: {type: integer, description: Compacted entries whose files the replica has not looked for since its start.}
             free_bytes: {type: integer, format: int64}
+            free_inode_count: {type: integer, format: int64, description: 2147483647 if the file system has no limit.}
+            seconds_until_full: {type: integer, description: "At the last minute's rate of video; 2147483647 without video."}
             last_sync_us: {type: integer, format: int64}

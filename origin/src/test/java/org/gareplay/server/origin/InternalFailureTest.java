@@ -1,18 +1,18 @@
 package org.gareplay.server.origin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.gareplay.server.origin.entry.CommandResult;
-import org.gareplay.protocol.access.Revocation;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandResult;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An unexpected exception loses neither video nor records. */
 class InternalFailureTest extends ThreeReplicaFixture {
@@ -39,13 +39,14 @@ class InternalFailureTest extends ThreeReplicaFixture {
 
   /** The first count exceeds a log entry, and the second a list of the forwarded request. */
   @ParameterizedTest
-  @ValueSource(ints = {3000, 70_000})
-  void shouldRefuseOnlyTheCommandThatCannotBeEncoded(int revocationCount) {
+  @CsvSource({"3000, true", "70000, false"})
+  void shouldRefuseOnlyTheCommandThatCannotBeEncoded(int revocationCount, boolean onLeader) {
     List<Revocation> revocations =
         IntStream.range(0, revocationCount).mapToObj(id -> new Revocation(id, 1)).toList();
     int term = cluster.getOrigin(leaderId).getStatus().replica().term();
     CommandResult result =
-        cluster.executeCommand(followerId, new Command.RevokeTickets(revocations));
+        cluster.executeCommand(
+            onLeader ? leaderId : followerId, new Command.RevokeTickets(revocations));
 
     assertThat(result.status()).isEqualTo(CommandResult.Status.UNAVAILABLE);
     assertThat(result.message()).containsAnyOf("entry size", "limit is 65535");

@@ -35,12 +35,15 @@ public record CommandRequest(
           in.readInt64(),
           in.readInt32(),
           in.readInt32(),
-          new CommandResult(CommandResult.Status.valueOf(in.readString()), new String(in.readBlob(), StandardCharsets.UTF_8)));
+          new CommandResult(
+              CommandResult.Status.valueOf(in.readString()),
+              new String(in.readBlob(), StandardCharsets.UTF_8)));
     }
 
     public void writeTo(WireWriter out) {
       out.writeInt64(requestId).writeInt32(term).writeInt32(logIndex);
-      out.writeString(result.status().name()).writeBlob(result.message().getBytes(StandardCharsets.UTF_8));
+      out.writeString(result.status().name())
+          .writeBlob(result.message().getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -78,8 +78,7 @@ final class CutPlanner {
             - Command.CutForFan.DURATION_MS;
     Clip.Content content = cutter.selectBefore(outMs, outMs - startMs);
     long inMs = Math.max(cutter.getInMs(content), startMs);
-    List<Clip> overlapping =
-        state.getCatalogue().listOverlappingAngles(content);
+    List<Clip> overlapping = state.getCatalogue().listOverlappingAngles(content);
     Clip merged = null;
     for (Clip clip : overlapping) {
       long clipInMs = cutter.getInMs(clip.content());

@@ -1,8 +1,5 @@
 package org.gareplay.server.origin.service;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.gareplay.server.storage.StorageFormatException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -46,7 +43,10 @@ import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SegmentBuilder;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
+import org.gareplay.server.storage.StorageFormatException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Executes each command once, on the leader. {@link CommandSubmitter} reports the result only after

@@ -176,7 +176,10 @@ public final class Catalogue {
     return listClips(filter, Integer.MAX_VALUE, Integer.MAX_VALUE).clips;
   }
 
-  /** Returns the clips, and each angle of a moment by itself, that overlap {@code content}, newest first. */
+  /**
+   * Returns the clips, and each angle of a moment by itself, that overlap {@code content}, newest
+   * first.
+   */
   public List<Clip> listOverlappingAngles(Clip.Content content) {
     List<Clip> matches = new ArrayList<>();
     for (int index : ranges.findCandidates(content)) {
