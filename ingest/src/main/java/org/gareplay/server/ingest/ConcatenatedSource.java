@@ -2,6 +2,7 @@ package org.gareplay.server.ingest;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class ConcatenatedSource implements Source {
   /** Each costs an upload several processes. */
   private static final int MAX_UNTRUSTED_FILE_COUNT = 16;
+
+  /** Twice the reserve of the origin's log, which shares the disk with uploads. */
+  private static final long MIN_FREE_BYTES = 128 << 20;
 
   private final Input input;
   private final Path file;
@@ -65,8 +69,21 @@ final class ConcatenatedSource implements Source {
     current.close();
   }
 
+  /** An upload's copies are beside it, so that the origin deletes them also after a crash. */
+  private Path createDirectory(int index) throws IOException {
+    if (input.trusted()) {
+      return directories.createDirectory();
+    }
+    long requiredBytes = Files.size(file) - offsets.get(index) + MIN_FREE_BYTES;
+    if (Files.getFileStore(file).getUsableSpace() < requiredBytes) {
+      throw new IOException(
+          "disk full: %s needs %d MiB free".formatted(input.name(), requiredBytes >> 20));
+    }
+    return directories.createDirectory(file.toAbsolutePath().resolveSibling(""));
+  }
+
   private Path copyFile(int index) throws IOException {
-    Path copy = directories.createDirectory().resolve("part");
+    Path copy = createDirectory(index).resolve("part");
     try (FileChannel source = FileChannel.open(file);
         FileChannel target =
             FileChannel.open(copy, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {

@@ -15,11 +15,15 @@ final class TemporaryDirectories implements AutoCloseable {
   private final List<File> directories = new ArrayList<>();
   private boolean closed;
 
-  synchronized Path createDirectory() throws IOException {
+  Path createDirectory() throws IOException {
+    return createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  synchronized Path createDirectory(Path parent) throws IOException {
     if (closed) {
       throw new IOException("the source has been closed");
     }
-    Path directory = Files.createTempDirectory("gareplay-part-");
+    Path directory = Files.createTempDirectory(parent, "gareplay-part-");
     directories.add(directory.toFile());
     return directory;
   }

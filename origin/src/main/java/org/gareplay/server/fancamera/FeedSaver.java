@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.api.RecordingReader;
+import org.gareplay.server.ingest.InvalidVideoException;
 import org.gareplay.server.ingest.UploadCamera;
 import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.origin.entry.Command;
@@ -32,6 +33,9 @@ final class FeedSaver {
 
   /** Twice the log's reserve. Approved video may use space that new submissions may not. */
   private static final long MIN_FREE_BYTES = 128 << 20;
+
+  /** The delays between them double from 1 s, and add up to 2 minutes. */
+  private static final int MAX_ATTEMPT_COUNT = 8;
 
   private static final Logger logger = LoggerFactory.getLogger(FeedSaver.class);
 
@@ -156,7 +160,21 @@ final class FeedSaver {
     return FileState.OBSOLETE;
   }
 
+  /** Finishing deletes the pieces, so a failure that is not the file's gets further attempts. */
   private void saveFile(StoredRecording recording, Path file, boolean truncated)
+      throws IOException {
+    for (int attemptCount = 1;
+        !tryToSaveFile(recording, file, truncated, attemptCount == MAX_ATTEMPT_COUNT);
+        attemptCount++) {
+      for (int waitCount = 0; waitCount < 1 << attemptCount && !cancelled; waitCount++) {
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** Returns false if the transcoder has failed, and another may save more. */
+  private boolean tryToSaveFile(
+      StoredRecording recording, Path file, boolean truncated, boolean lastAttempt)
       throws IOException {
     RecordingTranscoder source = RecordingTranscoder.startRecovery(replica, recording, file);
     try (UploadCamera camera = source.getCamera()) {
@@ -164,9 +182,14 @@ final class FeedSaver {
       camera.setInitialAge(Duration.ofMillis(estimateAgeMs(source)));
       behind = false;
       if (publishChunks(source, cancelled ? null : readChunk(source), false, () -> false)) {
-        finishRecording(source, truncated || source.getFailure() != null);
+        IOException failure = source.getFailure();
+        if (failure != null && !(failure instanceof InvalidVideoException) && !lastAttempt) {
+          return false;
+        }
+        finishRecording(source, truncated || failure != null);
       }
     }
+    return true;
   }
 
   /** Returns whether the origin has saved or refused each chunk up to the end of the output. */

@@ -2,6 +2,7 @@ package org.gareplay.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gareplay.server.api.LoopbackOrigins.parseSuccess;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
@@ -19,6 +20,8 @@ import java.util.Objects;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
+import org.gareplay.server.origin.state.StoredRecording;
+import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,6 +156,21 @@ class FanUploadTest {
     assertThat(clip.path("transcoding_error").asText()).contains("damaged");
     assertThat(clip.path("state").asText()).isEqualTo("pending");
     assertThat(requestPreview(name, 0)).isEqualTo(200);
+  }
+
+  @Test
+  void shouldCopyNoByteOfARecordingThatWouldTakeTheReserve() throws Exception {
+    String name = startTransfer(0, fan, VIDEO.length).path("name").asText();
+    sendPiece(0, name, 0, PIECE_BYTES);
+    OriginReplica replica = origins.servers[0].getReplica();
+    StoredRecording recording =
+        replica.queryMatch(match -> match.getRecordings().listRecordings(name).get(0));
+    Path copy = directory.resolve("copy");
+
+    assertThatThrownBy(
+            () -> RecordingReader.writeFile(replica, recording, copy, Long.MAX_VALUE / 2))
+        .hasMessageStartingWith("disk full");
+    assertThat(copy).isEmptyFile();
   }
 
   /** There are more of them than the threads that fans' requests may use. */

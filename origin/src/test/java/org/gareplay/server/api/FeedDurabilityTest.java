@@ -285,13 +285,12 @@ class FeedDurabilityTest {
   }
 
   @Test
-  void shouldSaveAcceptedVideoOfAKilledDecoder() throws Exception {
+  void shouldSaveAcceptedVideoOfTwoKilledDecoders() throws Exception {
     assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length * 3 / 8))).isEqualTo(200);
 
-    ProcessHandle.current()
-        .children()
-        .filter(child -> child.info().commandLine().orElse("").contains("-nostats -copyts"))
-        .forEach(ProcessHandle::destroyForcibly);
+    killDecoders("-nostats -copyts");
+    // The second decoder reads the stored pieces.
+    waitUntil(() -> killDecoders("-nostats -copyts .* file:"));
 
     waitUntil(() -> readClip().path("state").asText().equals("ended"));
     assertThat(readClip().path("end_reason").asText()).doesNotContain("not saved");
@@ -345,6 +344,19 @@ class FeedDurabilityTest {
 
     assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
     assertThat(countSavedSegments()).isZero();
+  }
+
+  /** Returns whether a child process had such arguments. */
+  private static boolean killDecoders(String argumentPattern) {
+    List<ProcessHandle> decoders =
+        ProcessHandle.current()
+            .children()
+            .filter(
+                child ->
+                    child.info().commandLine().orElse("").matches(".*" + argumentPattern + ".*"))
+            .toList();
+    decoders.forEach(ProcessHandle::destroyForcibly);
+    return !decoders.isEmpty();
   }
 
   private static void signalChildProcesses(String signal) throws Exception {

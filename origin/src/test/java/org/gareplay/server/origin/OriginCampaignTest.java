@@ -121,7 +121,7 @@ class OriginCampaignTest {
       }
       cluster.assertConverged();
       assertThat(cluster.edge.clipEntries.values())
-          .extracting(ClipEntry::name)
+          .extracting(ClipEntry::name, ClipEntry::withdrawn)
           .doesNotHaveDuplicates();
       assertThat(clipNames)
           .isSubsetOf(cluster.edge.clipEntries.values().stream().map(ClipEntry::name).toList());

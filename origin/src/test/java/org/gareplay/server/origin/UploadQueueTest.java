@@ -213,6 +213,17 @@ class UploadQueueTest {
   }
 
   @Test
+  void shouldReportAnUploadThatLacksDiskSpace() {
+    storeUpload(NAME, 0);
+    cluster.nodes.forEach(node -> node.disk.setFreeBytes(200 << 20));
+
+    assertThat(getLeader().getStatus().uploadProblems())
+        .singleElement()
+        .asString()
+        .contains("disk space", NAME);
+  }
+
+  @Test
   void shouldCountConcurrentStartsButNotTransfersThatStayEmpty() {
     List<Status> statuses = new ArrayList<>();
     for (int phoneId = 0; phoneId < 510; phoneId++) {

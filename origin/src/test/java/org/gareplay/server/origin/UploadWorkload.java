@@ -3,56 +3,112 @@ package org.gareplay.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.gareplay.server.origin.VirtualTranscoders.Outcome;
+import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.UploadChange;
+import org.gareplay.server.origin.state.FanUpload;
+import org.gareplay.server.origin.state.FanUpload.Stage;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.StoredRecording;
 
-/** Stores and deletes fans' uploads of one piece each, during a campaign of faults. */
+/**
+ * Stores, checks, approves, rejects and deletes fans' uploads of one piece each, during a campaign
+ * of faults. A third of the jobs fail, and a tenth of the files are invalid.
+ */
 final class UploadWorkload {
   private static final int SIZE_BYTES = 3000;
 
+  /** Covers the delay after three abandoned claims. */
+  private static final int MAX_RECOVERY_SECONDS = 600;
+
+  /** What one fan and the moderators have asked for, and what the origin has confirmed. */
+  private static final class Fan {
+    final int phoneId;
+    final byte[] bytes = new byte[SIZE_BYTES];
+    boolean stored;
+    boolean approvalRequested;
+    boolean approved;
+    boolean deletionRequested;
+    boolean deleted;
+
+    Fan(int phoneId) {
+      this.phoneId = phoneId;
+    }
+
+    String getName() {
+      return "upload-" + phoneId;
+    }
+
+    boolean hasValidFile() {
+      return phoneId % 10 != 9;
+    }
+  }
+
   private final VirtualCluster cluster;
+  private final VirtualTranscoders transcoders;
 
   /** Separate from the cluster's, which draws the faults. */
   private final SplittableRandom random;
 
-  private final Map<Integer, byte[]> storedBytesByPhoneId = new HashMap<>();
-  private final Set<Integer> deletedPhoneIds = new HashSet<>();
-  private int nextPhoneId;
+  private final List<Fan> fans = new ArrayList<>();
+  private boolean jobsFailing = true;
 
   UploadWorkload(VirtualCluster cluster, int seed) {
     this.cluster = cluster;
     random = new SplittableRandom(~seed);
+    transcoders = new VirtualTranscoders(cluster);
+    transcoders.outcomeSelector = this::selectOutcome;
+  }
+
+  private Outcome selectOutcome(FanUpload upload) {
+    if (jobsFailing && random.nextInt(3) == 0) {
+      return Outcome.FAILURE;
+    }
+    return fans.get(upload.start().phoneId()).hasValidFile()
+        ? Outcome.SUCCESS
+        : Outcome.INVALID_FILE;
   }
 
   void submitCommand() {
-    List<Integer> storedIds = new ArrayList<>(storedBytesByPhoneId.keySet());
-    if (storedIds.size() > 2 && random.nextBoolean()) {
-      int phoneId = storedIds.get(random.nextInt(storedIds.size()));
-      storedBytesByPhoneId.remove(phoneId);
-      submitCommand(
-          new Command.DeleteUpload(getName(phoneId), phoneId), () -> deletedPhoneIds.add(phoneId));
-      return;
+    transcoders.jobDurationMs = random.nextInt(1500);
+    List<Fan> active = fans.stream().filter(fan -> fan.stored && !fan.deletionRequested).toList();
+    if (!active.isEmpty()) {
+      Fan fan = active.get(random.nextInt(active.size()));
+      if (random.nextInt(8) == 0) {
+        fan.deletionRequested = true;
+        submitCommand(new Command.RejectClip(fan.getName()), () -> fan.deleted = true);
+      } else {
+        fan.approvalRequested = true;
+        submitCommand(new Command.ModerateClip(fan.getName(), true), () -> fan.approved = true);
+      }
     }
-    int phoneId = nextPhoneId++;
-    byte[] bytes = new byte[SIZE_BYTES];
-    random.nextBytes(bytes);
-    AddPiece piece = new AddPiece(getName(phoneId), UploadChange.RECORDING_ID, 0, SIZE_BYTES, null);
+    if (active.size() > 2 && random.nextInt(3) == 0) {
+      Fan fan = active.get(random.nextInt(active.size()));
+      fan.deletionRequested = true;
+      submitCommand(new Command.DeleteUpload(fan.getName(), fan.phoneId), () -> fan.deleted = true);
+    } else {
+      storeUpload();
+    }
+  }
+
+  private void storeUpload() {
+    Fan fan = new Fan(fans.size());
+    fans.add(fan);
+    random.nextBytes(fan.bytes);
+    AddPiece piece = new AddPiece(fan.getName(), UploadChange.RECORDING_ID, 0, SIZE_BYTES, null);
     submitCommand(
         new Command.ChangeRecording(
-            new UploadChange.Start(getName(phoneId), phoneId, "", SIZE_BYTES)),
+            new UploadChange.Start(fan.getName(), fan.phoneId, "", SIZE_BYTES)),
         () ->
             submitCommand(
-                new Command.ChangeRecording(piece, Command.ChangeRecording.ANY_HOST, bytes),
-                () -> storedBytesByPhoneId.put(phoneId, bytes)));
+                new Command.ChangeRecording(piece, Command.ChangeRecording.ANY_HOST, fan.bytes),
+                () -> fan.stored = true));
   }
 
   private void submitCommand(Command command, Runnable onSuccess) {
@@ -72,27 +128,64 @@ final class UploadWorkload {
 
   /** Only a read reveals the file that {@link DiskFaults} has made unreadable, and repairs it. */
   void readFilesOfFirstReplica() {
-    var recordings = cluster.getOrigin(0).getMatch().getRecordings();
-    for (int phoneId : storedBytesByPhoneId.keySet()) {
-      recordings.readPiece(recordings.getRecording(getName(phoneId), UploadChange.RECORDING_ID), 0);
+    MatchState match = cluster.getOrigin(0).getMatch();
+    for (FanUpload upload : match.getUploads().listUploads()) {
+      match
+          .getRecordings()
+          .listRecordings(upload.getName())
+          .forEach(recording -> match.getRecordings().readPiece(recording, 0));
     }
   }
 
+  /** Asserts that the queue drains once the faults have ended, and each upload's result. */
   void assertNothingIsLost() {
+    jobsFailing = false;
+    for (int second = 0; second < MAX_RECOVERY_SECONDS && hasWaitingUpload(); second++) {
+      cluster.advanceMs(1000);
+    }
+    assertThat(hasWaitingUpload()).as("an upload waits for a transcoder").isFalse();
+    cluster.advanceMs(2000);
     for (int id = 0; id < 3; id++) {
       MatchState match = cluster.getOrigin(id).getMatch();
-      storedBytesByPhoneId.forEach(
-          (phoneId, bytes) -> {
-            StoredRecording recording =
-                match.getRecordings().getRecording(getName(phoneId), UploadChange.RECORDING_ID);
-            assertThat(match.getRecordings().readPiece(recording, 0)).isEqualTo(bytes);
-          });
-      assertThat(deletedPhoneIds)
-          .allMatch(phoneId -> match.getUploads().findUpload(getName(phoneId)) == null);
+      fans.forEach(fan -> assertUpload(match, fan));
+      Set<Integer> clipStreamIds =
+          match.getCatalogue().listClips(Clip::isOpen).stream()
+              .map(clip -> clip.content().streamId())
+              .collect(Collectors.toSet());
+      assertThat(transcoders.jobs)
+          .map(VirtualTranscoders.Job::getStreamId)
+          .as("the jobs whose segments remain without a clip")
+          .allMatch(
+              streamId -> clipStreamIds.contains(streamId) || match.getSegmentCount(streamId) == 0);
     }
   }
 
-  private static String getName(int phoneId) {
-    return "upload-" + phoneId;
+  private boolean hasWaitingUpload() {
+    return cluster.getOrigin(0).getMatch().getUploads().listUploads().stream()
+        .anyMatch(FanUpload::needsTranscoder);
+  }
+
+  private static void assertUpload(MatchState match, Fan fan) {
+    FanUpload upload = match.getUploads().findUpload(fan.getName());
+    Clip clip = match.getCatalogue().findClip(fan.getName());
+    if (upload == null && (clip == null || !clip.isOpen())) {
+      assertThat(fan.deletionRequested || !fan.stored).as("%s may be gone", fan.getName()).isTrue();
+      assertThat(match.getRecordings().listRecordings(fan.getName())).isEmpty();
+      return;
+    }
+    assertThat(fan.deleted).as("%s was deleted", fan.getName()).isFalse();
+    if (upload == null) {
+      assertThat(fan.approvalRequested).as("%s was approved", fan.getName()).isTrue();
+      assertThat(clip.content().format()).isEqualTo(VirtualTranscoders.FULL_FORMAT);
+      assertThat(clip.listSegments()).hasSize(2).allMatch(match::isSaved);
+    } else if (fan.stored) {
+      assertThat(upload.stage()).isEqualTo(fan.hasValidFile() ? Stage.PENDING : Stage.REFUSED);
+      assertThat(upload.error().isEmpty() && fan.approved).as("a lost approval").isFalse();
+      if (fan.hasValidFile()) {
+        StoredRecording recording =
+            match.getRecordings().getRecording(fan.getName(), UploadChange.RECORDING_ID);
+        assertThat(match.getRecordings().readPiece(recording, 0)).isEqualTo(fan.bytes);
+      }
+    }
   }
 }
