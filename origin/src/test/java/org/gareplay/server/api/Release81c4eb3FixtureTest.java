@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the files that release 81c4eb3 wrote. */
 class Release81c4eb3FixtureTest {
@@ -43,6 +44,18 @@ class Release81c4eb3FixtureTest {
         (origins, id) ->
             assertThat(ReleaseFixture.listPublishedClips(origins, id))
                 .containsExactly("feed-cut", "upload-84a6fd9efe", "upload", "live-0-11"));
+  }
+
+  @Test
+  @ExpectedToFail("That release wrote the same entry for a camera's end and for its withdrawal")
+  void shouldListTheReplayOfACameraThatItsFanEnded() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      assertThat(
+              origins
+                  .requestJson(0, fixture.readTicket(), "GET clips", "")
+                  .findValuesAsText("name"))
+          .contains("feed-cut");
+    }
   }
 
   @ParameterizedTest

@@ -195,7 +195,9 @@ class AccountTest {
     addAnna();
     cluster.advanceMs(1000);
     SimulatedDisk disk = cluster.nodes.get(leaderId).disk;
-    Files.write(directory.resolve("log"), disk.readBytes("log", 0, (int) disk.getSize("log")));
+    for (String name : List.of("log", AccessBackup.FILE_NAME)) {
+      Files.write(directory.resolve(name), disk.readBytes(name, 0, (int) disk.getSize(name)));
+    }
 
     assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(directory)).accounts())
         .extracting(Account::name)

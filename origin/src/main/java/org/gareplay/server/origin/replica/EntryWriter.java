@@ -25,6 +25,7 @@ public final class EntryWriter {
   private final MatchTimeService time;
   private final SectorPeaks peaks;
   private final AccessBackup accessBackup;
+  private final boolean isOnlyReplica;
   private final ArrayDeque<SegmentDeadline> deadlines = new ArrayDeque<>();
 
   private long lastProposalMs;
@@ -32,6 +33,7 @@ public final class EntryWriter {
   public EntryWriter(
       Replica replica, MatchTimeService time, SectorPeaks peaks, AccessBackup accessBackup) {
     this.accessBackup = accessBackup;
+    isOnlyReplica = replica.config().replicaCount() == 1;
     log = replica.log();
     state = replica.state();
     this.time = time;
@@ -50,8 +52,10 @@ public final class EntryWriter {
   /** Has no effect if it throws because {@code change} does not fit an entry. */
   public void proposeChange(Change change, @Nullable BlobId blob) {
     proposeEntry(change, List.of(), null, blob);
-    // One sync then stores both copies on the leader.
-    accessBackup.addChange(change);
+    // One sync then stores both copies. Among several replicas, the entry may still be replaced.
+    if (isOnlyReplica) {
+      accessBackup.addChange(change);
+    }
   }
 
   public void proposeWithheldCount(WithheldSegments withheld) {
