@@ -217,6 +217,9 @@
               <ignores>
                 <ignore>java.lang.Record</ignore>
               </ignores>
+              <annotations>
+                <annotation>org.gareplay.android.BackCallback$AboveMinimumApi</annotation>
+              </annotations>
             </configuration>
             <executions>
               <execution>

@@ -28,6 +28,10 @@ public final class FanPageActivity extends Activity {
 
   private @Nullable AppBranding texts;
   private @Nullable PageView page;
+  private @Nullable AlertDialog linkDialog;
+
+  /** The link that waits for the permission prompt. The intent may have another one by then. */
+  private @Nullable String acceptedLink;
 
   static Intent createIntent(Context context, @Nullable String link) {
     return new Intent(context, FanPageActivity.class)
@@ -41,7 +45,11 @@ public final class FanPageActivity extends Activity {
   @Override
   protected void onCreate(@Nullable Bundle savedState) {
     super.onCreate(savedState);
+    acceptedLink = savedState == null ? null : savedState.getString(EXTRA_LINK);
     texts = AppBranding.loadBranding(this);
+    if (Build.VERSION.SDK_INT >= BackCallback.MIN_API_LEVEL) {
+      BackCallback.registerCallback(this, this::onBackPressed);
+    }
     showMessage(translate("Joining…"));
     joinVenue();
   }
@@ -50,6 +58,12 @@ public final class FanPageActivity extends Activity {
   protected void onNewIntent(Intent intent) {
     setIntent(intent);
     joinVenue();
+  }
+
+  @Override
+  protected void onSaveInstanceState(Bundle state) {
+    super.onSaveInstanceState(state);
+    state.putString(EXTRA_LINK, acceptedLink);
   }
 
   @Override
@@ -77,7 +91,7 @@ public final class FanPageActivity extends Activity {
   @Override
   public void onBackPressed() {
     if (page == null || !page.goBack()) {
-      super.onBackPressed();
+      finish();
     }
   }
 
@@ -85,7 +99,8 @@ public final class FanPageActivity extends Activity {
   @Override
   public void onRequestPermissionsResult(int requestCode, String[] permissions, int[] results) {
     if (requestCode == NOTIFICATION_REQUEST) {
-      startFanService(getIntent().getStringExtra(EXTRA_LINK));
+      startFanService(acceptedLink);
+      acceptedLink = null;
     } else if (page != null) {
       page.getPrompts().finishCameraRequest();
     }
@@ -99,36 +114,41 @@ public final class FanPageActivity extends Activity {
   }
 
   private void joinVenue() {
+    if (linkDialog != null) {
+      linkDialog.dismiss(); // The dialogs of two links look alike.
+    }
     String link = getIntent().getStringExtra(EXTRA_LINK);
     if (link == null || new StoredTicket(this).isConfirmed(link)) {
       startFanService(null);
       return;
     }
     // Any web page can open a link, and the link decides whom the phone trusts.
-    new AlertDialog.Builder(this)
-        .setTitle(translate("Join with this ticket?"))
-        .setMessage(
-            translate(
-                    "Your phone will share video with fans nearby, using mobile data and battery.")
-                + " "
-                + translate("This replaces any earlier ticket."))
-        .setPositiveButton(translate("Join"), (dialog, button) -> acceptLink(link))
-        .setNegativeButton(translate("Cancel"), (dialog, button) -> declineLink())
-        .setOnCancelListener(dialog -> declineLink())
-        .show();
+    linkDialog =
+        new AlertDialog.Builder(this)
+            .setTitle(translate("Join with this ticket?"))
+            .setMessage(
+                translate(
+                        "Your phone will share video with fans nearby, using mobile data and battery.")
+                    + " "
+                    + translate("This replaces any earlier ticket."))
+            .setPositiveButton(translate("Join"), (dialog, button) -> acceptLink(link))
+            .setNegativeButton(translate("Cancel"), (dialog, button) -> declineLink())
+            .setOnCancelListener(dialog -> declineLink())
+            .show();
   }
 
   private void acceptLink(String link) {
     if (Build.VERSION.SDK_INT < NOTIFICATION_PERMISSION_API_LEVEL) {
       startFanService(link);
     } else {
+      acceptedLink = link;
       requestPermissions(
           new String[] {"android.permission.POST_NOTIFICATIONS"}, NOTIFICATION_REQUEST);
     }
   }
 
   private void declineLink() {
-    if (page == null) {
+    if (page == null && acceptedLink == null) {
       finish();
     }
   }

@@ -16,6 +16,7 @@ import org.gareplay.client.JoinLink;
 import org.gareplay.client.VenueProfile;
 import org.gareplay.player.Branding;
 import org.gareplay.player.FanServer;
+import org.gareplay.player.http.AccessToken;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 
@@ -30,6 +31,9 @@ final class VenueSession implements AutoCloseable {
 
   static final String PAGE_HOST = "127.0.0.1";
   private static final String MAIN_STREAM = "live";
+
+  /** Lasts as long as the process, and so as long as any web view that has it. */
+  private static final AccessToken PAGE_TOKEN = new AccessToken();
 
   private final Context context;
   private final Handler handler;
@@ -106,7 +110,7 @@ final class VenueSession implements AutoCloseable {
   }
 
   String getPageUrl() {
-    return "http://" + PAGE_HOST + ":" + port + "/";
+    return "http://" + PAGE_HOST + ":" + port + PAGE_TOKEN.getPagePath();
   }
 
   @Override
@@ -125,7 +129,8 @@ final class VenueSession implements AutoCloseable {
             link.ticketToken(),
             MAIN_STREAM,
             limits.loadLimits(),
-            venue.createTlsContext());
+            venue.createTlsContext(),
+            PAGE_TOKEN);
     return FanServer.start(client, options, cellular);
   }
 

@@ -147,6 +147,47 @@ public class AppTest {
   }
 
   @Test
+  public void refusesOtherAppsOnThePagesPort() throws Exception {
+    FanPage otherApp = new FanPage(joinVenue().baseUrl().resolve("/"));
+
+    assertThat(otherApp.sendRequest("GET", "api/state", "").statusCode()).isEqualTo(403);
+    assertThat(otherApp.sendRequest("POST", "api/origin/clips", "{}").statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  @Config(sdk = 35)
+  public void joinsTheAcceptedLinkIfAnotherArrivesDuringThePermissionPrompt() {
+    FanPageActivity activity = launchApp("gareplay://accepted");
+    acceptDialog();
+
+    activity.onNewIntent(FanPageActivity.createIntent(application, "gareplay://unconfirmed"));
+    var request = shadowOf(activity).getLastRequestedPermission();
+    activity.onRequestPermissionsResult(
+        request.requestCode, request.requestedPermissions, new int[] {PERMISSION_DENIED});
+
+    assertThat(shadowOf(application).getNextStartedService().getStringExtra(FanService.EXTRA_LINK))
+        .isEqualTo("gareplay://accepted");
+  }
+
+  @Test
+  @Config(sdk = 35)
+  public void predictiveBackLeavesTheReplayAndThenThePage() throws Exception {
+    application.getApplicationInfo().setEnableOnBackInvokedCallback(true);
+    FanPageActivity activity = openLink(VENUE.createLink());
+    String url = awaitPage(activity).baseUrl().toString();
+    WebView view = activity.findViewById(android.R.id.primary);
+    shadowOf(view).pushEntryToHistory(url);
+    shadowOf(view).pushEntryToHistory(url);
+    var callback = view.getViewRootImpl().getOnBackInvokedDispatcher().getTopCallback();
+
+    callback.onBackInvoked();
+    assertThat(view.canGoBack()).isFalse();
+    assertThat(activity.isFinishing()).isFalse();
+    callback.onBackInvoked();
+    assertThat(activity.isFinishing()).isTrue();
+  }
+
+  @Test
   public void launchWithoutTicketAsksForOne() {
     FanPageActivity activity = launchApp(null);
     startService();

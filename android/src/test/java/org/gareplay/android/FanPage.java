@@ -30,6 +30,7 @@ record FanPage(URI baseUrl) {
       throws IOException, InterruptedException {
     return HTTP.send(
         HttpRequest.newBuilder(baseUrl.resolve(path))
+            .header("Cookie", String.valueOf(baseUrl.getQuery()))
             .method(method, HttpRequest.BodyPublishers.ofString(body, StandardCharsets.UTF_8))
             .build(),
         HttpResponse.BodyHandlers.ofByteArray());

@@ -14,6 +14,7 @@ import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.TowerNetwork;
+import org.gareplay.player.http.AccessToken;
 import org.gareplay.player.http.LocalServer;
 import org.gareplay.player.http.Router;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -24,12 +25,13 @@ public final class FanServer implements AutoCloseable {
   /**
    * The server's configuration.
    *
-   * @param host the address to bind; whoever can connect to it acts as the fan
+   * @param host the address to bind
    * @param port 0 for an ephemeral port
    * @param originApis the base URL of each origin replica's HTTP API; empty disables sharing
    * @param stream the stream that the client is subscribed to at the start
    * @param limits the limits that the client has at the start
    * @param originTls trusts the certificates of {@code originApis}; null for the system's trust
+   * @param accessToken what every request must carry; if null, whoever can connect acts as the fan
    */
   public record Options(
       String host,
@@ -38,7 +40,19 @@ public final class FanServer implements AutoCloseable {
       String ticketToken,
       @Nullable String stream,
       DutyLimits limits,
-      @Nullable SSLContext originTls) {
+      @Nullable SSLContext originTls,
+      @Nullable AccessToken accessToken) {
+    public Options(
+        String host,
+        int port,
+        List<URI> originApis,
+        String ticketToken,
+        @Nullable String stream,
+        DutyLimits limits,
+        @Nullable SSLContext originTls) {
+      this(host, port, originApis, ticketToken, stream, limits, originTls, null);
+    }
+
     public Options(
         String host,
         int port,
@@ -79,7 +93,7 @@ public final class FanServer implements AutoCloseable {
     proxy.addRoutes(router, new ThumbnailBudget(client, session)::limitHandler);
     PageRoutes.addRoutes(router, () -> branding);
     try {
-      server = new LocalServer(options.host(), options.port(), router);
+      server = new LocalServer(options.host(), options.port(), options.accessToken(), router);
     } catch (IOException e) {
       proxy.close();
       String address = options.host() + ":" + options.port();

@@ -569,8 +569,7 @@ class FanServerTest {
     client.publishClip(2, "cut", ClipEntry.Rank.FAN, streamId, new ClipEntry.Run(0, 2), 0);
     client.cutResult = new CutResult(CutResult.Status.SAVED, "cut", 2);
     client.clipRequestListener =
-        name ->
-            CompletableFuture.runAsync(() -> client.deliverClipSegment(clip, 0, segments.get(0)));
+        name -> new Thread(() -> client.deliverClipSegment(clip, 0, segments.get(0))).start();
 
     HTTP.send(
         createRequest("/api/cuts")

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.player.http.AccessToken;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.ClipEntry.Rank;
@@ -423,6 +424,19 @@ class ReplayPageTest extends PageFixture {
     assertThat(page.locator("#toast")).hasText(expectedToast);
     assertThat(page.locator("#replay-bar")).isHidden();
     waitForVideo("video.buffered.length === 0");
+  }
+
+  @Test
+  void playsBehindAnAccessTokenOnlyFromTheUrlThatHasIt() throws Exception {
+    client.accessToken = new AccessToken();
+    restartPhone();
+    String baseUrl = "http://127.0.0.1:" + server.getPort();
+    assertEquals(403, page.navigate(baseUrl + new AccessToken().getPagePath()).status());
+
+    page.navigate(baseUrl + client.accessToken.getPagePath());
+
+    playClip(client.publishClip(1, "goal", "Goal", false), segments);
+    waitForVideo("video.currentTime > 0.2");
   }
 
   private void assertWhollyInViewport(String... selectors) {

@@ -14,6 +14,7 @@ import org.gareplay.client.TowerNetwork;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.player.http.AccessToken;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -42,6 +43,7 @@ final class ScriptedClient implements GaReplayClient {
   volatile String stream = MAIN_STREAM;
   volatile DutyLimits limits = DutyLimits.DEFAULT;
   volatile long mobileBytes;
+  AccessToken accessToken;
 
   /** The live HLS playlist fills a pause only when a test advances this clock. */
   volatile long hlsTimeMs;
@@ -57,7 +59,15 @@ final class ScriptedClient implements GaReplayClient {
   FanServer startServer(int port, URI... originApis) throws IOException {
     return FanServer.start(
         this,
-        new FanServer.Options("127.0.0.1", port, List.of(originApis), TICKET_TOKEN, stream, limits),
+        new FanServer.Options(
+            "127.0.0.1",
+            port,
+            List.of(originApis),
+            TICKET_TOKEN,
+            stream,
+            limits,
+            null,
+            accessToken),
         TowerNetwork.DEFAULT,
         () -> hlsTimeMs);
   }

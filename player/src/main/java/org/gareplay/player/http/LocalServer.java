@@ -18,10 +18,11 @@ import org.apache.hc.core5.http.io.support.BasicHttpServerExpectationDecorator;
 import org.apache.hc.core5.http.io.support.BasicHttpServerRequestHandler;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An HTTP server without a login, for the pages that it serves itself. One thread a connection. */
+/** An HTTP server for the pages that it serves itself. One thread a connection. */
 public final class LocalServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalServer.class);
   private static final String CONTENT_SECURITY_POLICY =
@@ -30,6 +31,7 @@ public final class LocalServer implements AutoCloseable {
   private static final int IDLE_TIMEOUT_MS = 180_000;
 
   private final Router router;
+  private final @Nullable AccessToken token;
   private final Pattern allowedHosts;
   private final HttpService service =
       new HttpService(
@@ -41,9 +43,12 @@ public final class LocalServer implements AutoCloseable {
   /**
    * Starts serving {@code router} on {@code host}; {@code port} 0 selects a free port.
    *
+   * @param token what every request must carry, or null to serve whoever can connect
    * @throws IOException if the address cannot be bound
    */
-  public LocalServer(String host, int port, Router router) throws IOException {
+  public LocalServer(String host, int port, @Nullable AccessToken token, Router router)
+      throws IOException {
+    this.token = token;
     this.router = router;
     allowedHosts =
         Pattern.compile(
@@ -83,6 +88,9 @@ public final class LocalServer implements AutoCloseable {
     response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     try {
       checkSameOrigin(request);
+      if (token != null) {
+        token.authoriseRequest(request, response);
+      }
       router.dispatchRequest(request, response);
     } catch (HttpError e) {
       sendError(response, e.getStatus(), e);
