@@ -182,6 +182,20 @@ class CatalogueGapTest {
     assertThat(member.clipConfirmations).containsExactly(Map.entry("goal", false));
   }
 
+  @Test
+  void shouldLookUpAClipBesideManyRequestsForUnlistedOnes() {
+    member.running = false;
+    resumeAfterCatalogueGap();
+    member.restartProcess();
+    for (int index = 0; index < 30; index++) {
+      member.requestClip("unlisted-" + index);
+    }
+
+    member.requestClip("goal");
+
+    network.runUntil(() -> !member.fetchedClipIndexes.isEmpty(), 15 * SECOND_US);
+  }
+
   /** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
   private void resumeAfterCatalogueGap() {
     for (int index = 0; index < ClipEntry.SYNCHRONISED_COUNT; index++) {

@@ -18,6 +18,7 @@ import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -319,6 +320,31 @@ class TicketAccessTest {
     assertThat(standby.listUplink(UplinkMessage.Heartbeat.class)).isEmpty();
     assertThat(standby.listBroadcasts(FrameBody.Data.class)).isEmpty();
     assertThat(standby.getStatus().head()).isFalse();
+  }
+
+  @Test
+  void shouldAskANeighbourForTheKeyThatAStaleEdgeLacks() {
+    network.edges.forEach(edge -> edge.originConnected = false);
+    network.runFor(15 * SECOND_US);
+    origin.releaseNextKey();
+    origin.activateKey();
+    TestSegment segment = origin.publishSegment(origin.captureSegment());
+
+    member.receiveSegment(segment, 0); // From another sector's heads.
+    network.runFor(SECOND_US / 100);
+
+    assertThat(member.listBroadcasts(FrameBody.TimeRequest.class)).isNotEmpty();
+    long nonce = member.listBroadcasts(FrameBody.TimeRequest.class).get(0).nonce();
+    Ticket ticket = member.listUplink(UplinkMessage.Status.class).get(0).ticket();
+    long timeUs = network.getNowUs();
+    member.receiveFromHead(
+        new FrameBody.TimeProof(
+            nonce,
+            timeUs,
+            ticket.computeTimeMac(nonce, timeUs, false),
+            origin.sealGrant(ticket, nonce)));
+    network.runFor(5 * SECOND_US);
+    assertThat(member.keyExpiryCount).isZero();
   }
 
   /** Does what the origin does, and waits until the overlap has ended. */

@@ -1,5 +1,8 @@
 package org.gareplay.protocol.phone.acquire;
 
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -29,6 +32,10 @@ public final class ClipEntries {
   private final RecordRequests requests;
   private final Supplier<Directory> directory;
   private final ClipCatalogue catalogue;
+
+  /** The lookups that wait for room among the requests, oldest first. */
+  private final Set<RecordKey> waitingLookups = new LinkedHashSet<>();
+
   private long lookupDueUs = Times.NEVER_US;
   private DownlinkMessage.LookupResult lookupResult = new DownlinkMessage.LookupResult(0, 0);
 
@@ -88,7 +95,7 @@ public final class ClipEntries {
    * without a tower link confirms a revoked one by fetching all later entries through the heads.
    */
   public void lookUpClip(String name) {
-    requests.requestRecord(RecordKey.forClipName(name), RecordRequests.Route.TOWER_ONLY);
+    queueLookup(RecordKey.forClipName(name));
     if (catalogue.isRevoked(name) && !requests.isEdgeConnected()) {
       for (SignedRecord record; (record = catalogue.pollScannedEntry()) != null; ) {
         applyClipEntry(record);
@@ -100,6 +107,22 @@ public final class ClipEntries {
                   requests.requestRecord(
                       new RecordKey(RecordKey.Kind.CLIP, sequence),
                       RecordRequests.Route.RADIO_ONLY));
+    }
+  }
+
+  /** An unlisted name is never answered, so its repetition goes behind the other lookups. */
+  private void queueLookup(RecordKey key) {
+    if (!requests.isPending(key)) {
+      waitingLookups.add(key);
+    }
+    for (Iterator<RecordKey> lookups = waitingLookups.iterator();
+        lookups.hasNext();
+        lookups.remove()) {
+      RecordKey oldest = lookups.next();
+      requests.requestRecord(oldest, RecordRequests.Route.TOWER_ONLY);
+      if (!requests.isPending(oldest)) {
+        return;
+      }
     }
   }
 

@@ -146,7 +146,7 @@ public final class TimeRelay {
       }
       forwarder.onRequestOverheard(frame.senderId(), request.nonce());
       forwardRequest(request);
-    } else if (edge.isSearching()) {
+    } else if (needsNeighbours()) {
       if (frame.body() instanceof FrameBody.TimeProof proof) {
         acceptProof(proof, receivedAtUs);
         forwarder.onProof(frame.senderId(), proof);
@@ -231,8 +231,15 @@ public final class TimeRelay {
   public void sendDueRequest() {
     if (edge.isSearching()) {
       forwarder.sendDueRequests();
+    }
+    if (needsNeighbours()) {
       sendOwnRequest();
     }
+  }
+
+  /** An edge that is cut from the origin lacks a new key, but a neighbour's edge may have it. */
+  private boolean needsNeighbours() {
+    return edge.isSearching() || (edge.isStale() && keys.isGrantDue());
   }
 
   private void sendOwnRequest() {

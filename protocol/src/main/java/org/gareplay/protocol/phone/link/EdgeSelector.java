@@ -197,7 +197,8 @@ public final class EdgeSelector {
     return timer.getNowUs() - heartbeatAtUs <= FailoverBudget.LIMIT_US;
   }
 
-  private boolean isStale() {
+  /** Returns whether the selected edge is cut from the origin. */
+  public boolean isStale() {
     return staleSinceUs != Times.FOREVER_US;
   }
 
