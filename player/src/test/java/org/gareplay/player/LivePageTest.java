@@ -138,7 +138,7 @@ class LivePageTest extends PageFixture {
     assertThat(page.locator("#mode")).isVisible();
 
     client.publishDirectory(2000, true);
-    assertThat(page.locator("#notice")).hasText("The venue has stopped this camera.");
+    assertThat(page.locator("#notice")).hasText("The venue has stopped all cameras.");
     assertThat(page.locator("#mode")).isHidden();
     waitForVideo("video.videoWidth === 0");
   }

@@ -143,6 +143,41 @@ class MomentPageTest extends PageFixture {
     assertNoOffer();
   }
 
+  @Test
+  void opensAWholeAngleAndContinuesInAnotherWhenItsCameraIsStopped() {
+    selectGoalCamera();
+    client.playSegment(1, Outcome.FULL, goalSegments.get(1));
+    ClipEntry moment = client.publishMoment(1, "goal", 2000, false);
+    page.click(".replay");
+    assertThat(page.locator("#angles [aria-pressed=true]")).hasText(MAIN_STREAM);
+
+    client.publishStreams(
+        2000,
+        client.createEntry(MAIN_STREAM_ID, MAIN_STREAM, true),
+        client.createEntry(GOAL_STREAM_ID, GOAL_STREAM, false));
+
+    deliverAngle(moment, 1, goalSegments);
+    waitForVideo("video.videoWidth === 160 && video.currentTime > 0.2");
+    assertThat(page.locator("#mode")).hasText("Replay");
+  }
+
+  @Test
+  void staysInAMomentAfterASecondTapAndOffersTheNextAtItsEnd() {
+    client.playSegments(mainSegments, 0, 1);
+    assertThat(page.locator("#last-ten")).isEnabled();
+    ClipEntry moment = client.publishMoment(1, "first", 0, false);
+    assertThat(page.locator("#offer")).isVisible();
+
+    page.dblclick("#watch-offer");
+    assertThat(page.locator("#replay-title")).hasText("first");
+
+    deliverAngle(moment, 0, mainSegments);
+    waitForVideo("video.buffered.length > 0 && video.buffered.end(0) > 3.9");
+    evaluateOnVideo("{ video.currentTime = 3.8; video.play() }");
+    waitForVideo("video.ended");
+    offerMoment(2, "second");
+  }
+
   private void offerMoment(int sequence, String name) {
     client.publishMoment(sequence, name, 0, false);
     assertThat(page.locator("#offer-title")).hasText(name);

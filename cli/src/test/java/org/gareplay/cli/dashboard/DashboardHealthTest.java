@@ -265,6 +265,7 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(page.locator("#health")).hasText("No data");
     assertThat(page.locator("#full-share")).hasText("–");
     assertThat(page.locator("#seat-map circle, #stream-health li")).hasCount(0);
+    assertThat(page.locator("#capacity-bar span, #capacity-legend span")).hasCount(0);
 
     page.unrouteAll();
     assertThat(page.locator("#full-share")).hasText("100 %");

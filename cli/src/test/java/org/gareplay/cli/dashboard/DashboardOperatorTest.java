@@ -50,6 +50,21 @@ class DashboardOperatorTest extends DashboardFixture {
   }
 
   @Test
+  void closesTheEditorOfARemovedAccount() throws IOException {
+    openHealthyDashboard();
+    publishRecording("main", RECORDING);
+    page.navigate(getUrl() + "#token=" + addOperator("boris", "editor"));
+    assertThat(page.locator("#operator")).hasText("boris · editor");
+    page.click("text=Edit replay");
+    assertThat(page.locator("#editor")).isVisible();
+
+    requestApi("DELETE", "operators/boris");
+
+    assertThat(page.locator("#sign-in")).isVisible();
+    assertThat(page.locator("#editor")).isHidden();
+  }
+
+  @Test
   void keepsShowingHealthToAnAccountWhileTheOriginIsDown() throws IOException {
     openHealthyDashboard();
     page.navigate(getUrl() + "#token=" + addOperator("anna", "viewer"));

@@ -89,18 +89,27 @@ function playOwnCopy() {
   return replaced;
 }
 
-/** Ends the replay if the venue no longer allows it, or else if there is a defaultReason. */
+/** Ends the replay if the venue no longer allows it, or else if there is a defaultReason. A moment continues in another angle. */
 async function checkReplay(defaultReason) {
   const checked = replay;
-  const reason = (await checked?.refreshStatus().catch(() => null)) ?? defaultReason;
+  const endReason = await checked?.refreshStatus().catch(() => null);
+  const otherAngles = endReason && (await checked.fetchOtherAngles().catch(() => null));
+  const reason = endReason ?? defaultReason;
   if (!reason || !checked || checked !== replay) return;
   showToast(reason);
-  showLive();
+  if (!otherAngles) {
+    showLive();
+    return;
+  }
+  checked.clip = otherAngles;
+  selectAngle(selectFirstVideo(otherAngles).name);
+  getElement('held-picture').hidden = true; // It shows the stopped camera.
 }
 
 function getLiveNotice() {
   const camera = findSubscribed(state);
   if (state?.failure) return FAILURE_NOTICES[state.failure];
+  if (camera?.stopped && state.streams.length > 1 && state.streams.every(({ stopped }) => stopped)) return translate('The venue has stopped all cameras.');
   if (camera?.stopped) return translate('The venue has stopped this camera.');
   if (player.hasPicture() && player.getStalledMs() < STALL_NOTICE_MS) return '';
   if (!connected) return translate('Connecting…');
@@ -119,7 +128,7 @@ function renderOverlay() {
   setText('quality', player.live && !notice ? (QUALITY_LABELS[state.outcome] ?? '') : '');
   setText('replay-title', replay?.title ?? '');
   renderAngles(replay, selectAngle);
-  momentOffer.renderOffer(replay, player.hasPicture());
+  momentOffer.renderOffer(replay, player.hasPicture(), video.ended);
   getElement('slow-motion').setAttribute('aria-pressed', video.playbackRate === SLOW_MOTION_RATE);
   getElement('last-ten').disabled = !player.live || !player.hasPicture() || Boolean(state?.failure);
 }

@@ -2,9 +2,16 @@ import { getElement, renderChoices, setText } from './common.js';
 import { translate } from './translate.js';
 
 const OFFER_DURATION_MS = 30_000;
+/** Whole angles differ by up to a frame at each end. */
+const MAX_SHORTFALL_MS = 200;
 
-/** Returns the video that a replay's tile shows and starts with: an angle, or the clip itself. */
-export const selectFirstVideo = (clip) => clip.moment?.angles.find((angle) => angle.has_thumbnail) ?? clip.moment?.angles[0] ?? clip;
+/** Returns the video that a replay's tile shows and starts with: a whole angle, or the clip itself. */
+export function selectFirstVideo(clip) {
+  const videos = clip.moment?.angles ?? [clip];
+  const longestMs = Math.max(...videos.map((video) => video.duration_ms));
+  const whole = videos.filter((video) => video.duration_ms >= longestMs - MAX_SHORTFALL_MS);
+  return whole.find((video) => video.has_thumbnail) ?? whole[0] ?? clip;
+}
 
 /** Returns the position in angle target that shows the same instant as positionMs in angle source. */
 export const convertPositionMs = (positionMs, source, target) =>
@@ -18,7 +25,7 @@ export function renderAngles(replay, onSelect) {
   renderChoices('angles', choices, replay?.video?.name, onSelect);
 }
 
-/** Offers a newly published moment over the live picture. */
+/** Offers a newly published moment over the live picture, or over a replay that has ended. */
 export class MomentOffer {
   #clip = null;
   #expiresAtMs = 0;
@@ -46,10 +53,10 @@ export class MomentOffer {
   }
 
   /** replay is the open ReplaySource, or null. Opening the offered moment ends the offer. */
-  renderOffer(replay, hasPicture) {
+  renderOffer(replay, hasPicture, ended) {
     this.#hasPlayedLive ||= hasPicture;
     if (Date.now() > this.#expiresAtMs || replay?.clip?.sequence === this.#clip?.sequence) this.#clip = null;
-    const offered = replay ? null : this.#clip;
+    const offered = replay && !ended ? null : this.#clip;
     getElement('offer').hidden = !offered;
     setText('offer-title', offered ? offered.title || offered.moment.name : '');
   }

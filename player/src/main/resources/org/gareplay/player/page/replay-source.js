@@ -56,6 +56,14 @@ export class ReplaySource {
     return statuses.map(({ availability }) => END_REASONS[availability]).findLast(Boolean);
   }
 
+  /** Returns the moment's row as one of its other angles has it, or null if none of them is playable. */
+  async fetchOtherAngles() {
+    const angles = this.clip?.moment?.angles.filter(({ name }) => name !== this.video.name) ?? [];
+    const statuses = await Promise.all(angles.map(({ name }) => fetchStatus(getClipPath(name))));
+    const playable = angles.find((angle, index) => statuses[index].availability === 'playable');
+    return playable ? callApi('GET', `clips/${encodeURIComponent(playable.name)}`) : null;
+  }
+
   /** Cancels the download, which would delay the next one, unless successor needs it. */
   cancelDownload(successor) {
     if (this.#downloadPath === null || this.#downloadPath === successor?.#downloadPath) return;

@@ -82,7 +82,7 @@ class ReplayGroup {
   #createRow(clip, useOrigin) {
     const row = createFromTemplate('replay-template');
     row.querySelector('.title').textContent = clip.title || clip.name;
-    row.querySelector('time').textContent = formatDuration(clip.duration_ms);
+    row.querySelector('time').textContent = formatDuration(selectFirstVideo(clip).duration_ms);
     row.querySelector('.thumbnail').prepend(createThumbnail(selectFirstVideo(clip), useOrigin));
     const count = clip.moment?.angles.length;
     if (count > 1) row.querySelector('.angle-count').textContent = translate('{count} angles', { count });

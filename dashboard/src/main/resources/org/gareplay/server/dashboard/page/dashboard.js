@@ -55,7 +55,7 @@ function showFigures({ health, samples, blocks, emulation }) {
 }
 
 function createStreamHealthRow({ title, state, viewer_count: viewerCount, playback, played_mbps: playedMbps }) {
-  const details = [`${formatCount(viewerCount)} viewers`];
+  const details = [`${formatCount(viewerCount)} ${viewerCount === 1 ? 'viewer' : 'viewers'}`];
   if (playedMbps !== null) details.push(formatRate(playedMbps), `${formatShare(getOutcomeShare(playback, 'full'))} full`, ...describeDegradation(playback));
   const badge = createElement('span', `badge ${STREAM_COLORS[state]}`, state.toLowerCase());
   return createElement('li', 'card row', createDescription(title, details.join(' · ')), badge);
@@ -102,6 +102,7 @@ function showEmulation(emulation) {
 function setSignedIn(signedIn) {
   main.hidden = getElement('session').hidden = !signedIn;
   getElement('sign-in').hidden = signedIn;
+  if (!signedIn) document.querySelectorAll('dialog').forEach((dialog) => dialog.close());
   getElement('sign-in-error').textContent = !signedIn && hasToken() ? 'The token is not valid.' : '';
 }
 
@@ -128,6 +129,7 @@ function showFailure(error) {
   main.classList.add('stale');
   document.querySelectorAll('.figures b, .figures span').forEach((figure) => (figure.textContent = '–'));
   ['stream-health', 'seat-map', 'origins', 'edges'].forEach((id) => getElement(id).replaceChildren());
+  drawCapacity(null);
   const problems = [`no current data: ${error.message}`];
   showHealth('UNKNOWN', problems, problems);
 }
