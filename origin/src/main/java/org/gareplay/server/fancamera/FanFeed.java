@@ -109,7 +109,6 @@ public final class FanFeed {
 
   /** See {@link FeedInput#appendPiece}. An approved feed's accepted piece is durable. */
   FeedInput.Result appendInput(int offset, byte[] piece) throws IOException {
-    transcoder.markInput();
     FeedInput.Result result;
     try {
       result = input.appendPiece(offset, piece);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.StartPoint;
 import org.gareplay.server.ingest.UploadCamera;
@@ -34,10 +35,14 @@ final class RecordingTranscoder {
 
   private record SegmentStart(long positionMs, long timestampUs) {}
 
+  private record RecoveryStart(long positionMs, long lostMs) {}
+
   private final OriginReplica replica;
   private final String feedName;
   private final long recordingId;
   private final UploadCamera camera;
+
+  private final long startNs = System.nanoTime();
 
   /** The position at which the camera's output starts. */
   private final long startMs;
@@ -46,7 +51,6 @@ final class RecordingTranscoder {
   private final List<SegmentStart> segments = new ArrayList<>();
 
   private volatile Checkpoint checkpoint;
-  private volatile @Nullable Long firstInputNs;
   private BooleanSupplier checkpointBarrier = () -> true;
   private long positionMs;
   private long segmentStartMs;
@@ -77,17 +81,24 @@ final class RecordingTranscoder {
     return new RecordingTranscoder(replica, feedName, recordingId, camera, start, 0);
   }
 
-  /** Transcodes the part of {@code file} that follows the checkpoint and the saved segments. */
+  /** Transcodes the part of {@code file} that follows the checkpoint and the stored segments. */
   static RecordingTranscoder startRecovery(
       OriginReplica replica, StoredRecording recording, Path file) throws IOException {
     Checkpoint checkpoint = Objects.requireNonNull(recording.checkpoint());
     String feedName = recording.clipName();
-    long startMs =
-        replica.queryMatch(match -> findFirstUnsavedMs(match, recording, checkpoint.positionMs()));
+    RecoveryStart first =
+        replica.queryMatch(match -> findRecoveryStart(match, recording, checkpoint));
+    long startMs = first.positionMs();
     StartPoint start =
         new StartPoint(checkpoint.timestampUs(), 1000 * (startMs - checkpoint.positionMs()));
     UploadCamera camera = UploadCamera.openFile(Clip.Feed.FORMAT, file, start);
-    return new RecordingTranscoder(replica, feedName, recording.id(), camera, checkpoint, startMs);
+    return new RecordingTranscoder(
+        replica,
+        feedName,
+        recording.id(),
+        camera,
+        new Checkpoint(checkpoint.positionMs(), checkpoint.timestampUs(), first.lostMs()),
+        startMs);
   }
 
   UploadCamera getCamera() {
@@ -117,17 +128,12 @@ final class RecordingTranscoder {
     return positionMs;
   }
 
-  /** Must precede each piece of a live recording. */
-  void markInput() {
-    if (firstInputNs == null) {
-      firstInputNs = System.nanoTime();
-    }
-  }
-
-  /** Returns the latest chunk's age if the live recording began with its first piece's arrival. */
+  /**
+   * Returns the greatest age that the latest chunk of a live recording can have. Its sender may
+   * have filmed since the transcoder's start, however late the first piece arrived.
+   */
   long getLiveAgeMs() {
-    long elapsedNs = System.nanoTime() - Objects.requireNonNull(firstInputNs);
-    return TimeUnit.NANOSECONDS.toMillis(elapsedNs) - positionMs;
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) - positionMs;
   }
 
   /** Returns the token of the latest chunk's segment. */
@@ -226,12 +232,29 @@ final class RecordingTranscoder {
     return match.findSavedDurationMs(feedName, RecordingIds.getSegmentToken(recordingId, atMs));
   }
 
-  private static long findFirstUnsavedMs(MatchState match, StoredRecording recording, long fromMs) {
-    long atMs = fromMs;
-    for (long savedMs;
-        (savedMs = findSavedMs(match, recording.clipName(), recording.id(), atMs)) > 0; ) {
-      atMs += savedMs;
+  /** A withheld segment is known to be whole only if the log also has its successor. */
+  private static RecoveryStart findRecoveryStart(
+      MatchState match, StoredRecording recording, Checkpoint checkpoint) {
+    String feedName = recording.clipName();
+    LongPredicate withheld =
+        atMs ->
+            match
+                .getWithheldSegments()
+                .wasWithheld(feedName, RecordingIds.getSegmentToken(recording.id(), atMs));
+    long atMs = checkpoint.positionMs();
+    long lostMs = checkpoint.lostMs();
+    while (true) {
+      long savedMs = findSavedMs(match, feedName, recording.id(), atMs);
+      long nextMs = atMs + Clip.Feed.FORMAT.segmentMs();
+      if (savedMs > 0) {
+        atMs += savedMs;
+      } else if (withheld.test(atMs)
+          && (withheld.test(nextMs) || findSavedMs(match, feedName, recording.id(), nextMs) > 0)) {
+        lostMs += nextMs - atMs;
+        atMs = nextMs;
+      } else {
+        return new RecoveryStart(atMs, lostMs);
+      }
     }
-    return atMs;
   }
 }

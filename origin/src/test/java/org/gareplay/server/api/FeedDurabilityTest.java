@@ -201,6 +201,19 @@ class FeedDurabilityTest {
   }
 
   @Test
+  void shouldWithholdARecordingThatBeganDuringAStopIfItsFirstPieceIsLate() throws Exception {
+    origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
+    waitForMatchTime(1500);
+    origins.requestAsOperator(0, "POST streams/" + name + "/resume");
+    waitForMatchTime(3000);
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 4))).isEqualTo(200);
+
+    assertThat(origins.sendRequest(0, fan, "DELETE feeds/" + name).statusCode()).isEqualTo(410);
+    assertThat(countSavedSegments()).isZero();
+  }
+
+  @Test
   void shouldWithholdVideoThatArrivesDuringAStop() throws Exception {
     origins.requestAsOperator(0, "POST streams/" + name + "/stop");
     assertThat(sendPiece(0, VIDEO)).isEqualTo(200);

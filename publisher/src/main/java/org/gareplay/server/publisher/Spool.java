@@ -238,13 +238,14 @@ final class Spool {
 
   private Entry parseEntry(String name, WireReader frame, CaptureContext.Source source) {
     try {
-      return parseFields(frame, source);
+      return parseFields(frame, source, stream, receiptMatchId);
     } catch (MalformedMessageException e) {
       throw new StorageFormatException("spool file " + name + " is malformed: " + e.getMessage());
     }
   }
 
-  private Entry parseFields(WireReader frame, CaptureContext.Source source) {
+  static Entry parseFields(
+      WireReader frame, CaptureContext.Source source, String stream, long receiptMatchId) {
     int version = frame.readUint8();
     if (version < 1 || version > FORMAT_VERSION) {
       throw new StorageFormatException(

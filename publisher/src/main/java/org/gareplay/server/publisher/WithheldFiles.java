@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.Frames;
 
@@ -45,6 +46,20 @@ public final class WithheldFiles {
     frame.readUint8();
     frame.readString();
     return frame.readInt64();
+  }
+
+  /** Returns the duration of the intact chunks in {@code file}, a segment of {@code stream}. */
+  public static int parseDurationMs(byte[] file, String stream) {
+    int durationMs = 0;
+    int offset = 0;
+    for (WireReader frame; (frame = Frames.openFrame(file, offset, Integer.MAX_VALUE)) != null; ) {
+      offset += Frames.HEADER_BYTES + frame.getRemaining();
+      durationMs +=
+          Spool.parseFields(frame, CaptureContext.Source.RELEASED, stream, 0)
+              .chunk()
+              .getDurationMs();
+    }
+    return durationMs;
   }
 
   /** Returns the number of deleted segments. */

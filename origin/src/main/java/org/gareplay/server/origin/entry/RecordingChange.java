@@ -109,7 +109,10 @@ public sealed interface RecordingChange
     }
   }
 
-  /** Keeps a feed's segment for an operator's decision. The entry's blob is its spool file. */
+  /**
+   * Keeps a feed's segment for an operator's decision. The entry's blob is its spool file, and
+   * replaces an earlier one of {@code token}.
+   */
   record Withhold(String clipName, long token, int byteCount) implements RecordingChange {
     @Override
     public void writeTo(WireWriter writer) {

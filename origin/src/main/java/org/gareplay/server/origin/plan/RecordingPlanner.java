@@ -10,9 +10,11 @@ import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.Recordings;
 import org.gareplay.server.origin.state.StoredRecording;
+import org.gareplay.server.origin.state.WithheldFeedSegments;
+import org.gareplay.server.publisher.WithheldFiles;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the commands that change recordings. Bytes that the log holds are never replaced. */
+/** Validates the commands that change recordings. Pieces that the log holds are never replaced. */
 public final class RecordingPlanner {
   private final MatchState state;
   private final Recordings recordings;
@@ -37,11 +39,7 @@ public final class RecordingPlanner {
     }
     String name = change.clipName();
     if (change instanceof RecordingChange.Withhold withhold) {
-      // A second transcoder of the recording produces the same tokens.
-      return state.getWithheldSegments().containsSegment(name, withhold.token())
-              || state.findSavedDurationMs(name, withhold.token()) > 0
-          ? null
-          : change;
+      return addsVideo(name, withhold.token(), command.bytes()) ? change : null;
     }
     if (change instanceof RecordingChange.DeleteWithheld deletion) {
       return state.getWithheldSegments().containsSegment(name, deletion.token()) ? change : null;
@@ -70,6 +68,23 @@ public final class RecordingPlanner {
       return recordings.awaitsImport(name, imported.replicaId()) ? change : null;
     }
     return state.getCatalogue().getClip(name).isOpen() ? change : null;
+  }
+
+  /**
+   * Each transcoder of a recording produces the same tokens, and one that was interrupted leaves
+   * only the start of its last segment.
+   */
+  private boolean addsVideo(String feedName, long token, byte[] file) {
+    WithheldFeedSegments withheld = state.getWithheldSegments();
+    if (state.findSavedDurationMs(feedName, token) > 0) {
+      return false;
+    }
+    if (!withheld.containsSegment(feedName, token)) {
+      return !withheld.wasWithheld(feedName, token);
+    }
+    return withheld.isFileLost(feedName, token)
+        || WithheldFiles.parseDurationMs(file, feedName)
+            > WithheldFiles.parseDurationMs(withheld.readFile(feedName, token), feedName);
   }
 
   private @Nullable AddPiece planPiece(AddPiece piece) {

@@ -1,7 +1,10 @@
 package org.gareplay.server.origin.state;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.gareplay.protocol.wire.WireReader;
@@ -19,20 +22,31 @@ public final class WithheldFeedSegments {
   private final ReplicatedLog log;
   private final Map<String, SortedMap<Long, Integer>> logIndexesByFeed = new TreeMap<>();
 
+  /** Outlasts the feed too, because a former host may return with a spool at any time. */
+  private final Map<String, Set<Long>> deletedTokensByFeed = new HashMap<>();
+
   WithheldFeedSegments(ReplicatedLog log) {
     this.log = log;
   }
 
+  /** Replaces any segment that has the same token. */
   void addSegment(int logIndex, RecordingChange.Withhold change) {
-    logIndexesByFeed
-        .computeIfAbsent(change.clipName(), name -> new TreeMap<>())
-        .put(change.token(), logIndex);
+    Integer replacedIndex =
+        logIndexesByFeed
+            .computeIfAbsent(change.clipName(), name -> new TreeMap<>())
+            .put(change.token(), logIndex);
+    if (replacedIndex != null) {
+      log.deleteBlob(replacedIndex);
+    }
   }
 
   void deleteSegment(RecordingChange.DeleteWithheld change) {
     SortedMap<Long, Integer> logIndexes = getLogIndexes(change.clipName());
     log.deleteBlob(getLogIndex(change.clipName(), change.token()));
     logIndexes.remove(change.token());
+    deletedTokensByFeed
+        .computeIfAbsent(change.clipName(), name -> new HashSet<>())
+        .add(change.token());
     if (logIndexes.isEmpty()) {
       logIndexesByFeed.remove(change.clipName());
     }
@@ -40,6 +54,17 @@ public final class WithheldFeedSegments {
 
   public boolean containsSegment(String feedName, long token) {
     return getLogIndexes(feedName).containsKey(token);
+  }
+
+  /** Returns whether the segment is withheld, or was until an operator deleted it. */
+  public boolean wasWithheld(String feedName, long token) {
+    return containsSegment(feedName, token)
+        || deletedTokensByFeed.getOrDefault(feedName, Set.of()).contains(token);
+  }
+
+  /** Returns whether no replica has the file that {@link #readFile} cannot read. */
+  public boolean isFileLost(String feedName, long token) {
+    return log.isBlobLost(getLogIndex(feedName, token));
   }
 
   /** Returns the tokens in the order of capture. */
