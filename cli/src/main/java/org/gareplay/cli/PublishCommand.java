@@ -11,6 +11,7 @@ import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Packager;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.server.ingest.Camera;
+import org.gareplay.server.ingest.ChunkTiming;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherClient;
@@ -146,8 +147,12 @@ final class PublishCommand implements Callable<Integer> {
       publisher.setOnBackup(camera.isOnBackup());
       publisher.setSkippedMs(
           camera.getSkippedMs() + camera.getDiscardedVideo().durationUs() / 1000);
+      ChunkTiming timing = camera.getTiming();
       publisher.addChunk(
-          chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
+          chunk,
+          last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()),
+          timing.endNs(),
+          timing.discontinuity());
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ final class Synchroniser {
 
   private final boolean live;
   private final AudioAligner audio;
+  private final LongSupplier clockNs;
   private final CaptureClock clock = new CaptureClock();
   private final AtomicLong dropoutUs = new AtomicLong();
   private int previousRepeatCount;
@@ -83,6 +85,12 @@ final class Synchroniser {
   private BooleanSupplier certainlyRecorded = () -> false;
 
   Synchroniser(boolean live) {
+    this(live, System::nanoTime);
+  }
+
+  /** {@code clockNs} gives each picture's time of arrival. */
+  Synchroniser(boolean live, LongSupplier clockNs) {
+    this.clockNs = clockNs;
     this.live = live;
     audio =
         live
@@ -238,7 +246,7 @@ final class Synchroniser {
       dropoutUs.addAndGet(gapUs);
     }
     previousRepeatCount = placement.repeatCount();
-    clock.addPicture(startUs, System.nanoTime() / 1000);
+    clock.addPicture(startUs, clockNs.getAsLong() / 1000);
   }
 
   /** Cuts a picture's time out of both tracks. Returns whether the previous picture was kept. */

@@ -14,6 +14,7 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Moment;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -32,6 +33,9 @@ class MomentTest {
 
   private final VirtualCluster cluster = new VirtualCluster(3, 1);
   private final List<VirtualCluster.Node> cameras = new ArrayList<>();
+
+  /** Earlier releases stated no delay. */
+  private boolean timingStated;
 
   @BeforeEach
   void electLeader() {
@@ -99,6 +103,7 @@ class MomentTest {
 
   @Test
   void shouldKeepTheVideoOfAnEncoderThatStallsAcrossTheOutPoint() {
+    timingStated = true;
     addCamera("main", 200, startMs -> startMs >= 10_000 ? Math.max(0, 10_700 - startMs) : 0);
     cluster.advanceMs(7000);
 
@@ -206,6 +211,47 @@ class MomentTest {
     assertThat(cutMoment("goal", 8000, 1000, 0).moment().streams()).containsExactly("goal");
   }
 
+  @Test
+  void shouldNotReachAcrossAStopInACutOfTheLatestVideo() {
+    addCamera("main", 200);
+    cluster.advanceMs(12_000);
+    cutMoment("foul", 14_000, 2000, 0);
+    execute(new Command.ModerateClip("foul", false)).requireOk();
+    int lastNumber = getMatch().getIndexByName("main").getLatest().interval().number();
+    execute(new Command.SetStreamStopped("main", true)).requireOk();
+    cluster.advanceMs(5000);
+    execute(new Command.SetStreamStopped("main", false)).requireOk();
+    long resumedAtMs = getNowMs();
+    assertThat(execute(new Command.CutForFan("main", -1)).status()).isEqualTo(Status.CONFLICT);
+    cluster.advanceMs(4000);
+
+    Clip clip =
+        getMatch().getCatalogue().getClip(execute(new Command.CutForFan("main", -1)).requireOk());
+
+    assertThat(readStartMs(clip.content().toAngle(0))).isBetween(resumedAtMs, resumedAtMs + 400);
+    assertThat(execute(new Command.CutForFan("main", lastNumber)).status())
+        .isEqualTo(Status.CONFLICT);
+  }
+
+  @Test
+  void shouldGiveSimultaneousCutsOneTimeInTheirTitles() {
+    addCamera("steady", 200);
+    addCamera("paused", 200, startMs -> startMs >= 8000 && startMs < 15_000 ? DROPPED : 0);
+    cluster.advanceMs(5000);
+    addCamera("late", 200);
+    cluster.advanceMs(20_100);
+
+    for (String stream : List.of("steady", "paused", "late")) {
+      String name = execute(new Command.CutForFan(stream, -1)).requireOk();
+      assertThat(getMatch().getCatalogue().getClip(name).title()).isEqualTo(stream + " at 0:15");
+    }
+  }
+
+  private long readStartMs(Moment.Angle angle) {
+    SegmentId first = new SegmentId(angle.streamId(), angle.runs().get(0).firstNumber());
+    return Long.parseLong(new String(getMatch().readSource(first).get(), StandardCharsets.UTF_8));
+  }
+
   private long getNowMs() {
     return cluster.nowUs / 1000;
   }
@@ -233,9 +279,7 @@ class MomentTest {
 
   /** Asserts the true capture times of the in point, the out point and the moment's position 0. */
   private void assertCovers(Moment.Angle angle, long inMs, long outMs, long momentStartMs) {
-    SegmentId first = new SegmentId(angle.streamId(), angle.runs().get(0).firstNumber());
-    long firstMs =
-        Long.parseLong(new String(getMatch().readSource(first).get(), StandardCharsets.UTF_8));
+    long firstMs = readStartMs(angle);
     assertThat(firstMs + angle.inMs()).as("in point").isCloseTo(inMs, within(5L));
     assertThat(firstMs + angle.outMs()).as("out point").isBetween(outMs - FRAME_MS - 5, outMs + 5);
     assertThat(firstMs + angle.inMs() - angle.startMs()).isCloseTo(momentStartMs, within(5L));
@@ -266,7 +310,8 @@ class MomentTest {
             byte[] bytes = Long.toString(startMs).getBytes(StandardCharsets.UTF_8);
             CaptureChunk chunk =
                 new CaptureChunk(Layers.createChunk(bytes, bytes.length, segmentMs, true));
-            node.nodePublisher.addChunk(node.getLocalUs(), chunk, false, node.getLocalUs());
+            PictureTiming timing = new PictureTiming(timingStated ? (int) delayMs : 0, null);
+            node.nodePublisher.addChunk(node.getLocalUs(), chunk, false, node.getLocalUs(), timing);
           }
           scheduleSegment(node, startMs + segmentMs, segmentMs, delaysMs);
         });

@@ -12,6 +12,7 @@ import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.message.OriginMessage.Refusal.Action;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.message.PublisherIds;
 import org.gareplay.server.message.PublisherReport;
 import org.gareplay.server.storage.Disk;
@@ -202,11 +203,17 @@ public final class Publisher {
     }
   }
 
+  /** Adds a chunk of continuous pictures that took no time to encode. */
+  public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
+    addChunk(nowUs, chunk, endOfFeed, capturedAtUs, PictureTiming.NONE);
+  }
+
   /**
    * Adds a chunk whose capture ended at {@code capturedAtUs}. {@code endOfFeed} marks the last
    * chunk of the feed. While the disk is full, new video is discarded and older video still sent.
    */
-  public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
+  public void addChunk(
+      long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs, PictureTiming timing) {
     checkForSuspend(nowUs);
     MatchClock clock = link.getClock();
     // The chunk may have waited in the encoder during a suspend.
@@ -231,6 +238,7 @@ public final class Publisher {
                   ? captureContext
                   : new CaptureContext(
                       CaptureContext.Source.CURRENT_RUN, receipt.matchId(), receipt.index())),
+          timing,
           endOfFeed,
           format,
           segmentToken != 0 ? segmentToken : ensureStarted(nowUs).nextLong() | 1);
@@ -370,6 +378,7 @@ public final class Publisher {
                   suspends
                       .correctTime(entry.time(), entry.chunk().getDurationMs())
                       .toCapture(entry.header(), entry.chunk().getDurationMs(), link.getClock()),
+                  entry.timing(),
                   entry.endOfFeed(),
                   entry.chunk())
               .toBytes());

@@ -19,11 +19,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Discontinuity;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.Names;
 import org.gareplay.server.message.OriginMessage.Refusal.Action;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.MessageClient;
@@ -31,6 +33,7 @@ import org.gareplay.server.transport.NodeRunner;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -219,8 +222,26 @@ public final class PublisherClient implements AutoCloseable {
    * @throws UncheckedIOException if the spool has failed or every replica refuses the token
    */
   public void addChunk(CaptureChunk chunk, boolean endOfFeed, long ageUs) {
-    long capturedAtUs = ServerClock.getNowUs() - ageUs;
-    runner.submitEvent(nowUs -> publisher.addChunk(nowUs, chunk, endOfFeed, capturedAtUs));
+    submitChunk(chunk, endOfFeed, ServerClock.getNowUs() - ageUs, PictureTiming.NONE);
+  }
+
+  /**
+   * Queues a chunk that left its encoder now, and whose pictures ended at the {@link
+   * System#nanoTime} {@code pictureEndNs}.
+   */
+  public void addChunk(
+      CaptureChunk chunk,
+      boolean endOfFeed,
+      long pictureEndNs,
+      @Nullable Discontinuity discontinuity) {
+    long capturedAtUs = ServerClock.getNowUs();
+    int delayMs = PictureTiming.limitMs((System.nanoTime() - pictureEndNs) / 1_000_000);
+    submitChunk(chunk, endOfFeed, capturedAtUs, new PictureTiming(delayMs, discontinuity));
+  }
+
+  private void submitChunk(
+      CaptureChunk chunk, boolean endOfFeed, long capturedAtUs, PictureTiming timing) {
+    runner.submitEvent(nowUs -> publisher.addChunk(nowUs, chunk, endOfFeed, capturedAtUs, timing));
     checkFailure();
   }
 

@@ -19,6 +19,7 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.message.MatchClock;
 import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * sequence, and keeps its file under another name.
  */
 final class Spool {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int RUN_FORMAT_VERSION = 3;
   private static final String RUN_FILE_NAME = "last-run";
   static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.spool");
@@ -61,7 +62,12 @@ final class Spool {
     }
   }
 
-  record Entry(Header header, CaptureTime time, boolean endOfFeed, CaptureChunk chunk) {}
+  record Entry(
+      Header header,
+      CaptureTime time,
+      PictureTiming timing,
+      boolean endOfFeed,
+      CaptureChunk chunk) {}
 
   private static final class SegmentFile {
     final String name;
@@ -267,6 +273,7 @@ final class Spool {
       return new Entry(
           new Header(token, 0, StreamFormat.BASIC),
           new CaptureTime(MatchClock.UNKNOWN, MatchClock.UNKNOWN, legacyContext),
+          PictureTiming.NONE,
           frame.readBoolean(),
           new CaptureChunk(OriginMessage.readLayers(frame)));
     }
@@ -278,6 +285,7 @@ final class Spool {
             version < 4
                 ? legacyContext
                 : new CaptureContext(source, frame.readInt64(), frame.readInt32())),
+        version < 5 ? PictureTiming.NONE : PictureTiming.readFrom(frame),
         frame.readBoolean(),
         OriginMessage.readChunk(frame));
   }
@@ -315,12 +323,13 @@ final class Spool {
   void appendChunk(
       CaptureChunk chunk,
       CaptureTime time,
+      PictureTiming timing,
       boolean endOfFeed,
       StreamFormat format,
       long unusedToken) {
     SegmentFile file = findOpenFile();
     Header header = file == null ? new Header(unusedToken, previousToken, format) : file.header;
-    Entry entry = new Entry(header, time, endOfFeed, chunk);
+    Entry entry = new Entry(header, time, timing, endOfFeed, chunk);
     if (file == null) {
       file = addFile(getFileName(nextFileNumber++), header, entry);
     }
@@ -342,8 +351,8 @@ final class Spool {
         .writeInt64(entry.time.matchMs)
         .writeInt64(entry.time.localUs)
         .writeInt64(entry.time.context.matchId())
-        .writeInt32(entry.time.context.committedIndex())
-        .writeBoolean(entry.endOfFeed);
+        .writeInt32(entry.time.context.committedIndex());
+    entry.timing.writeTo(writer).writeBoolean(entry.endOfFeed);
     byte[] frame = Frames.encodeFrame(OriginMessage.writeChunk(writer, entry.chunk).toByteArray());
     disk.appendBytes(file.name, frame);
     addFrame(file, entry, frame.length);
@@ -418,7 +427,11 @@ final class Spool {
       List<LayerChunk> renditions =
           Collections.nCopies(file.header.format.getRenditionCount(), end);
       return new Entry(
-          file.header, file.lastTime, false, new CaptureChunk(renditions, file.keyFrame));
+          file.header,
+          file.lastTime,
+          PictureTiming.NONE,
+          false,
+          new CaptureChunk(renditions, file.keyFrame));
     }
     WireReader frame =
         Frames.openFrame(
@@ -429,7 +442,7 @@ final class Spool {
       throw new StorageFormatException("spool file " + file.name + " is damaged at byte " + offset);
     }
     Entry entry = parseEntry(file.name, frame, file.getSource());
-    return new Entry(file.header, entry.time, entry.endOfFeed, entry.chunk);
+    return new Entry(file.header, entry.time, entry.timing, entry.endOfFeed, entry.chunk);
   }
 
   void removeOldestSegment() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A message between an origin replica and a publisher or an edge: version, type code, fields. */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are passed without copying and never compared.
 public sealed interface OriginMessage {
-  int VERSION = 5;
+  int VERSION = 6;
 
   /** A publisher has at most this many segments on their way to the log. */
   int MAX_WINDOW_SEGMENT_COUNT = 32;
@@ -70,6 +70,7 @@ public sealed interface OriginMessage {
               in.readInt64(),
               StreamFormats.readFormat(in),
               Capture.readFrom(in),
+              PictureTiming.readFrom(in),
               in.readBoolean(),
               readChunk(in));
       case 4 ->
@@ -376,13 +377,14 @@ public sealed interface OriginMessage {
       long sequence,
       StreamFormat format,
       Capture capture,
+      PictureTiming timing,
       boolean endOfFeed,
       CaptureChunk chunk)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(3).writeString(stream).writeInt64(publisherId).writeInt64(sequence);
-      capture.writeTo(StreamFormats.writeFormat(writer, format));
+      timing.writeTo(capture.writeTo(StreamFormats.writeFormat(writer, format)));
       writeChunk(writer.writeBoolean(endOfFeed), chunk);
     }
   }

@@ -14,6 +14,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.message.SegmentDeadline;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public final class EntrySummaries implements ReplicatedLog.SummaryCodec {
   private static final int KEY_FRAME = 4;
   private static final int LAST = 8;
   private static final int TIME_ESTIMATED = 16;
+  private static final int HAS_DELAY = 32;
+  private static final int HAS_DISCONTINUITY = 64;
 
   /** Applies an entry to the match. */
   public interface EntryConsumer {
@@ -91,12 +94,16 @@ public final class EntrySummaries implements ReplicatedLog.SummaryCodec {
     Source source =
         new Source(segment.format(), new Manifest.Encryption(keyEpoch, 0), segment.publisherId());
     boolean changed = !source.equals(stream.source);
+    PictureTiming timing = segment.timing();
     out.writeInt8(
         HAS_SEGMENT
             | (changed ? HAS_SOURCE : 0)
             | (segment.keyFrame() ? KEY_FRAME : 0)
             | (segment.last() ? LAST : 0)
-            | (segment.timeEstimated() ? TIME_ESTIMATED : 0));
+            | (segment.timeEstimated() ? TIME_ESTIMATED : 0)
+            | (timing.discontinuity() != null
+                ? HAS_DISCONTINUITY
+                : timing.delayMs() != 0 ? HAS_DELAY : 0));
     out.writeInt32(segment.streamId());
     if (changed) {
       StreamFormats.writeFormat(out, source.format)
@@ -109,6 +116,11 @@ public final class EntrySummaries implements ReplicatedLog.SummaryCodec {
     writeVarint(out, interval.epochMs() - stream.epochMs);
     writeVarint(out, segment.durationMs() - interval.segmentMs());
     writeVarint(out, segment.capturedAtMs() - timeMs);
+    if (timing.discontinuity() != null) {
+      timing.writeTo(out);
+    } else if (timing.delayMs() != 0) {
+      writeVarint(out, timing.delayMs());
+    }
     stream.source = source;
     stream.number = interval.number();
     stream.epochMs = interval.epochMs();
@@ -160,6 +172,16 @@ public final class EntrySummaries implements ReplicatedLog.SummaryCodec {
         source.encryption,
         List.of(),
         source.publisherId,
-        (flags & TIME_ESTIMATED) != 0);
+        (flags & TIME_ESTIMATED) != 0,
+        readTiming(in, flags));
+  }
+
+  private static PictureTiming readTiming(WireReader in, int flags) {
+    if ((flags & HAS_DISCONTINUITY) != 0) {
+      return PictureTiming.readFrom(in);
+    }
+    return (flags & HAS_DELAY) != 0
+        ? new PictureTiming((int) readVarint(in), null)
+        : PictureTiming.NONE;
   }
 }

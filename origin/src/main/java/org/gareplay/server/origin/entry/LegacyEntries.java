@@ -15,6 +15,7 @@ import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.message.SegmentDeadline;
 
 /** Reads the log entries of version 1, whose segments all have {@link StreamFormat#BASIC}. */
@@ -70,7 +71,8 @@ final class LegacyEntries {
             List.of(
                 new SavedSegment.Rendition(Sha256.readFrom(in), Sha256.readFrom(in), generations)),
             /* publisherId= */ 0,
-            /* timeEstimated= */ false);
+            /* timeEstimated= */ false,
+            PictureTiming.NONE);
     return new MatchEntry(
         signedAtMs,
         new Change(token, segment),

@@ -10,6 +10,7 @@ import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.message.PictureTiming;
 
 /**
  * All renditions of one segment as the log describes them. The manifests are derived from it and
@@ -32,7 +33,8 @@ public record SavedSegment(
     Manifest.Encryption encryption,
     List<Rendition> renditions,
     long publisherId,
-    boolean timeEstimated) {
+    boolean timeEstimated,
+    PictureTiming timing) {
   /** The hashes and generations of one rendition. */
   public record Rendition(Sha256 sha256, Sha256 keySha256, List<GenerationInfo> generations) {}
 
@@ -88,7 +90,8 @@ public record SavedSegment(
         entryVersion < 3 ? Manifest.Encryption.NONE : Manifest.Encryption.readFrom(in),
         renditions,
         entryVersion < 4 ? 0 : in.readInt64(),
-        entryVersion >= 5 && in.readBoolean());
+        entryVersion >= 5 && in.readBoolean(),
+        entryVersion < 6 ? PictureTiming.NONE : PictureTiming.readFrom(in));
   }
 
   void writeTo(WireWriter out) {
@@ -100,6 +103,6 @@ public record SavedSegment(
     out.writeInt32(interval.previousNumber()).writeInt64(interval.epochMs());
     out.writeBoolean(live).writeBoolean(keyFrame).writeBoolean(last);
     encryption.writeTo(out.writeInt16(durationMs).writeInt64(capturedAtMs));
-    out.writeInt64(publisherId).writeBoolean(timeEstimated);
+    timing.writeTo(out.writeInt64(publisherId).writeBoolean(timeEstimated));
   }
 }

@@ -29,14 +29,14 @@ final class CutPlanner {
   Clip planCut(Command.Cut command) {
     ClipCutter cutter = new ClipCutter(state, state.getStream(command.stream()));
     Clip.Content content;
+    long recentMs = 0;
     if (command instanceof Command.CutClip cut) {
       content = cutter.selectRange(cut.first(), cut.last());
     } else if (command instanceof Command.CutInterval cut) {
       content = cutter.selectInterval(cut.inMs(), cut.outMs());
     } else {
-      content =
-          cutter.selectBefore(
-              cutter.getRecentEndMs(), ((Command.CutRecentClip) command).durationMs());
+      recentMs = ((Command.CutRecentClip) command).durationMs();
+      content = cutter.selectBefore(cutter.getRecentEndMs(), recentMs);
     }
     boolean unnamed = command.name().isEmpty();
     String name =
@@ -55,7 +55,9 @@ final class CutPlanner {
         || existing.state() != Clip.State.PUBLISHED
         || existing.kind() == Clip.Kind.MOMENT
         || !existing.content().equals(content)) {
-      return createClip(cutter, name, command.title(), Clip.OPERATOR, content);
+      String title =
+          command.title().isEmpty() ? createTitle(cutter, content, recentMs) : command.title();
+      return createClip(name, title, Clip.OPERATOR, content);
     }
     return existing
         .withPhoneId(Clip.OPERATOR)
@@ -107,7 +109,11 @@ final class CutPlanner {
     }
     return merged != null
         ? merged
-        : createClip(cutter, deriveName(cutter, content, clip -> false), "", Clip.FANS, content);
+        : createClip(
+            deriveName(cutter, content, clip -> false),
+            createTitle(cutter, content, Command.CutForFan.DURATION_MS),
+            Clip.FANS,
+            content);
   }
 
   /**
@@ -147,20 +153,23 @@ final class CutPlanner {
     }
   }
 
-  private Clip createClip(
-      ClipCutter cutter, String name, String title, int phoneId, Clip.Content content) {
+  /**
+   * Names the time of the in point on a clock that all cameras share. A cut of the latest {@code
+   * recentMs} has the requested time, because a key frame or a stop moves each camera's in point.
+   */
+  private static String createTitle(ClipCutter cutter, Clip.Content content, long recentMs) {
+    long elapsedMs =
+        recentMs > 0
+            ? cutter.getElapsedMs(cutter.getOutMs(content) - 1) - recentMs
+            : cutter.getElapsedMs(cutter.getInMs(content));
+    long seconds = Math.max(0, Math.round(elapsedMs / 1000.0));
+    return String.format(
+        Locale.ROOT, "%s at %d:%02d", cutter.getStream().title(), seconds / 60, seconds % 60);
+  }
+
+  private Clip createClip(String name, String title, int phoneId, Clip.Content content) {
     state.getCatalogue().checkNameIsFree(name);
-    long seconds = Math.round(cutter.getInMs(content) / 1000.0);
-    String defaultTitle =
-        String.format(
-            Locale.ROOT, "%s at %d:%02d", cutter.getStream().title(), seconds / 60, seconds % 60);
     return new Clip(
-        name,
-        title.isEmpty() ? defaultTitle : title,
-        Clip.Kind.CUT,
-        Clip.State.PUBLISHED,
-        phoneId,
-        time.getWallClockMs(),
-        content);
+        name, title, Clip.Kind.CUT, Clip.State.PUBLISHED, phoneId, time.getWallClockMs(), content);
   }
 }

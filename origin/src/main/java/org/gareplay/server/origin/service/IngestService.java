@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Discontinuity;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -22,6 +23,7 @@ import org.gareplay.server.origin.replica.MatchTimeService;
 import org.gareplay.server.origin.replica.OriginConfig;
 import org.gareplay.server.origin.replica.Replica;
 import org.gareplay.server.origin.service.PublisherSession.CompleteSegment;
+import org.gareplay.server.origin.state.CaptureTime;
 import org.gareplay.server.origin.state.MatchState;
 import org.gareplay.server.origin.state.SegmentBuilder;
 import org.gareplay.server.replication.ReplicaContext;
@@ -278,7 +280,12 @@ public final class IngestService {
               state.getAccess().getActiveKey(nowMs),
               context.getRandom());
       session.builder = builder;
+      if (!numbering.followsLatestSegment(session, streamId, message)) {
+        builder.addDiscontinuity(Discontinuity.AT_START);
+      }
     }
+    CaptureTime captured = state.getClockJumps().findCaptureTime(message.capture());
+    builder.addTiming(chunk, captured, message.timing());
     Map<GenerationInfo, byte[]> contentsByGeneration = new LinkedHashMap<>();
     try {
       builder.addChunk(chunk, contentsByGeneration::put);
@@ -299,11 +306,7 @@ public final class IngestService {
           new CompleteSegment(
               message.capture().token(),
               builder.finishSegment(
-                  nowMs,
-                  state.getClockJumps().findCaptureTime(message.capture()),
-                  /* live= */ true,
-                  message.endOfFeed(),
-                  session.publisherId),
+                  nowMs, captured, /* live= */ true, message.endOfFeed(), session.publisherId),
               context.getNowUs()));
     }
   }

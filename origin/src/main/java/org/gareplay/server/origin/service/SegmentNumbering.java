@@ -21,13 +21,17 @@ final class SegmentNumbering {
 
   /** Returns whether the segment of {@code message} has a key frame or follows the newest one. */
   boolean isDecodable(PublisherSession session, int streamId, OriginMessage.Chunk message) {
-    SegmentIndex index = state.getIndex(streamId);
+    return message.chunk().keyFrame() || followsLatestSegment(session, streamId, message);
+  }
+
+  /** Returns whether the camera produced the stream's latest segment directly before this one. */
+  boolean followsLatestSegment(
+      PublisherSession session, int streamId, OriginMessage.Chunk message) {
     CompleteSegment newest = session.getNewestSegment();
     long previousToken = message.capture().previousToken();
-    return message.chunk().keyFrame()
-        || (newest != null
-            ? previousToken == newest.token()
-            : index.getLatest() != null && previousToken == index.getToken(index.getCount() - 1));
+    return newest == null
+        ? state.getIndex(streamId).endsWithToken(previousToken)
+        : newest.token() == previousToken;
   }
 
   /** Numbers the segment that starts with {@code message}, which must be decodable. */

@@ -1,19 +1,20 @@
 package org.gareplay.server.origin.state;
 
 import java.util.stream.IntStream;
-import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Moment;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.state.ContinuousRuns.Run;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects one camera's part of a moment by capture time.
+ * Selects one camera's part of a moment by the capture times and discontinuities that its publisher
+ * has stated.
  *
- * <p>A segment's <em>offset</em> is its capture time minus its end on the stream's timeline. A
- * publisher takes that time after the encoder, so delays can only raise it, and the lowest offset
- * nearby is the best estimate. A pause raises all later offsets; a delay does not.
+ * <p>A segment's <em>offset</em> is the capture time of its pictures' end minus its end on the
+ * stream's timeline. Within a run, a publisher's error can only raise it, as at the start of a
+ * connection, so the lowest offset nearby holds.
  */
 public final class AngleCutter {
   /**
@@ -21,11 +22,8 @@ public final class AngleCutter {
    */
   private static final int FRAME_MS = 33;
 
-  /** The video on each side of a position from which its offset is estimated. */
-  private static final int WINDOW_MS = 1000;
-
-  /** A smaller lasting rise of the offset may be a change of the encoder's load. */
-  private static final int MIN_PAUSE_MS = 100;
+  /** The video on each side of a segment whose offsets count. */
+  private static final int WINDOW_MS = 5000;
 
   private final MatchState state;
   private final Directory.Entry stream;
@@ -37,40 +35,44 @@ public final class AngleCutter {
     index = state.getIndex(stream.streamId());
   }
 
-  /**
-   * Returns whether the saved video reaches the match time {@code outMs}, and has no apparent pause
-   * before it that the next segments could still show to be a delay.
-   */
+  /** Returns whether the saved video reaches the match time {@code outMs}. */
   public boolean hasReached(long outMs) {
-    int count = index.getCount();
-    if (count == 0) {
+    int lastIndex = index.getCount() - 1;
+    if (lastIndex < 0) {
       return false;
     }
-    int firstIndex = findWindowStart(count);
-    long positionMs = outMs - FRAME_MS - estimateOffsetMs(firstIndex, count);
-    return index.getStartMs(count) >= positionMs
-        && IntStream.range(firstIndex + 1, count)
-            .noneMatch(next -> index.getStartMs(next) < positionMs && followsPause(next));
+    Run run = index.findRun(lastIndex);
+    long offsetMs = run == null ? index.getOffsetMs(lastIndex) : findOffsetMs(lastIndex, run);
+    return index.getStartMs(lastIndex + 1) + offsetMs >= outMs - FRAME_MS;
   }
 
   /**
-   * Returns the video around the match time {@code atMs}, as far as it has one format and no pause,
-   * or null if the camera has none at that time.
+   * Returns the video around the match time {@code atMs}, as far as it is continuous and has one
+   * format, or null if the camera has none at that time.
    */
   public Moment.@Nullable Angle selectAngle(long atMs, int beforeMs, int afterMs) {
-    if (index.getCount() == 0) {
+    int nextIndex = index.countCapturedBefore(atMs);
+    while (nextIndex < index.getCount()
+        && index.getStartMs(nextIndex + 1) + index.getOffsetMs(nextIndex) < atMs) {
+      nextIndex++;
+    }
+    // A discontinuity may lie between the instant and the end of the segment that follows it.
+    Moment.Angle angle = selectInRun(nextIndex, atMs, beforeMs, afterMs);
+    return angle != null ? angle : selectInRun(nextIndex - 1, atMs, beforeMs, afterMs);
+  }
+
+  private Moment.@Nullable Angle selectInRun(
+      int anchorIndex, long atMs, int beforeMs, int afterMs) {
+    Run run =
+        anchorIndex < 0 || anchorIndex >= index.getCount() ? null : index.findRun(anchorIndex);
+    if (run == null) {
       return null;
     }
-    int anchorIndex = Math.min(index.countCapturedBefore(atMs), index.getCount() - 1);
-    int firstIndex = findContinuousStart(anchorIndex);
-    int endIndex = findContinuousEnd(anchorIndex);
-    long instantMs =
-        atMs
-            - estimateOffsetMs(
-                Math.max(firstIndex, findWindowStart(anchorIndex + 1)),
-                Math.min(endIndex, findWindowEnd(anchorIndex + 1)));
-    long inMs = Math.max(index.getStartMs(firstIndex), instantMs - beforeMs);
-    long outMs = Math.min(index.getStartMs(endIndex), instantMs + afterMs);
+    long instantMs = atMs - findOffsetMs(anchorIndex, run);
+    long startMs = Math.max(run.startMs(), index.getStartMs(index.findFormatStart(anchorIndex)));
+    long endMs = Math.min(run.endMs(), index.getStartMs(index.findFormatEnd(anchorIndex)));
+    long inMs = Math.max(startMs, instantMs - beforeMs);
+    long outMs = Math.min(endMs, instantMs + afterMs);
     if (instantMs < inMs || instantMs > outMs + FRAME_MS) {
       return null;
     }
@@ -83,53 +85,13 @@ public final class AngleCutter {
     return content.toAngle((int) (inMs - (instantMs - beforeMs)));
   }
 
-  private int findContinuousStart(int anchorIndex) {
-    int lowestIndex =
-        Math.max(
-            index.findFormatStart(anchorIndex),
-            index.findPosition(index.getStartMs(anchorIndex) - ClipEntry.MAX_DURATION_MS));
-    int firstIndex = anchorIndex;
-    while (firstIndex > lowestIndex && !followsPause(firstIndex)) {
-      firstIndex--;
-    }
-    return firstIndex;
-  }
-
-  private int findContinuousEnd(int anchorIndex) {
-    int highestIndex =
-        Math.min(
-            index.findFormatEnd(anchorIndex),
-            index.findPosition(index.getStartMs(anchorIndex + 1) + ClipEntry.MAX_DURATION_MS));
-    int endIndex = anchorIndex + 1;
-    while (endIndex < highestIndex && !followsPause(endIndex)) {
-      endIndex++;
-    }
-    return endIndex;
-  }
-
-  /** A camera resumes with a key frame. */
-  private boolean followsPause(int segmentIndex) {
-    return index.findNextKeyFrame(segmentIndex) == segmentIndex
-        && estimateOffsetMs(segmentIndex, findWindowEnd(segmentIndex))
-            > getOffsetMs(segmentIndex - 1) + MIN_PAUSE_MS;
-  }
-
-  /** Returns the first segment of the window that ends before {@code endIndex}. */
-  private int findWindowStart(int endIndex) {
-    return index.findPosition(index.getStartMs(endIndex) - WINDOW_MS - 1);
-  }
-
-  /** Returns the exclusive end of the window that starts at {@code firstIndex}. */
-  private int findWindowEnd(int firstIndex) {
-    return Math.min(
-        index.getCount(), index.findPosition(index.getStartMs(firstIndex) + WINDOW_MS - 1) + 1);
-  }
-
-  private long estimateOffsetMs(int firstIndex, int endIndex) {
-    return IntStream.range(firstIndex, endIndex).mapToLong(this::getOffsetMs).min().orElseThrow();
-  }
-
-  private long getOffsetMs(int segmentIndex) {
-    return index.getCapturedAtMs(segmentIndex) - index.getStartMs(segmentIndex + 1);
+  private long findOffsetMs(int anchorIndex, Run run) {
+    long anchorMs = index.getStartMs(anchorIndex + 1);
+    return IntStream.range(
+            index.findPosition(anchorMs - WINDOW_MS), index.findPosition(anchorMs + WINDOW_MS))
+        .filter(segmentIndex -> run.containsEnd(index.getStartMs(segmentIndex + 1)))
+        .mapToLong(index::getOffsetMs)
+        .min()
+        .orElseThrow();
   }
 }

@@ -20,11 +20,13 @@ public final class ClipCutter {
   /** Covers a viewer's delay behind the camera. */
   private static final int MAX_RECENT_AGE_MS = 60_000;
 
+  private final MatchState state;
   private final Directory.Entry stream;
   private final SegmentIndex index;
   private final SavedSegment latest;
 
   public ClipCutter(MatchState state, Directory.Entry stream) {
+    this.state = state;
     this.stream = stream;
     index = state.getIndex(stream.streamId());
     SavedSegment segment = index.getLatest();
@@ -81,17 +83,46 @@ public final class ClipCutter {
     return selection.trim(inMs, outMs);
   }
 
-  /** Selects whole groups of pictures that cover the {@code durationMs} before {@code endMs}. */
+  /**
+   * Selects whole groups of pictures that cover the {@code durationMs} before {@code endMs}, as far
+   * as they follow the stream's latest resumption.
+   */
   public Clip.Content selectBefore(long endMs, long durationMs) {
-    return selectSegments(Math.max(0, endMs - durationMs), index.findPosition(endMs - 1) + 1)
+    long resumedMs = getResumedMs();
+    if (endMs <= resumedMs) {
+      throw new CommandException(
+          Status.CONFLICT,
+          "the requested video precedes the latest stop of stream \"" + stream.name() + "\"");
+    }
+    return selectSegments(
+            Math.max(resumedMs, endMs - durationMs), index.findPosition(endMs - 1) + 1)
         .content;
+  }
+
+  /** Returns the position of the first video that was captured after the latest past stop. */
+  private long getResumedMs() {
+    long resumedAtMs = state.getStreamHistory().getResumedAtMs(stream.name());
+    return index.getStartMs(index.countCapturedBefore(resumedAtMs));
+  }
+
+  /** Returns how long after the start of the match's first video a position was captured. */
+  public long getElapsedMs(long positionMs) {
+    long firstCaptureMs =
+        state.getStreamHistory().listAllStreamIds().stream()
+            .map(state::getIndex)
+            .filter(other -> other.getCount() > 0)
+            .mapToLong(other -> other.getOffsetMs(0))
+            .min()
+            .orElse(index.getOffsetMs(0));
+    return positionMs + index.getOffsetMs(index.findPosition(positionMs)) - firstCaptureMs;
   }
 
   /** Returns the position at which a clip of the latest video ends. */
   public long getRecentEndMs() {
     int count = index.getCount();
     int step = Math.max(1, RECENT_STEP_MS / latest.format().segmentMs());
-    return index.getStartMs(latest.last() || count < step ? count : count - count % step);
+    long roundedMs = index.getStartMs(count - count % step);
+    return latest.last() || roundedMs <= getResumedMs() ? index.getStartMs(count) : roundedMs;
   }
 
   /** Returns the position at which segment {@code number}, or the latest before it, ends. */
@@ -105,7 +136,7 @@ public final class ClipCutter {
 
   /**
    * Returns the end of the recent segment {@code number}, rounded up like {@link #getRecentEndMs}
-   * but not into another format.
+   * but not into another format, or across a stop.
    */
   public long getRecentEndMs(int number) {
     int count = index.getCount();
@@ -117,8 +148,9 @@ public final class ClipCutter {
               .formatted(number, MAX_RECENT_AGE_MS / 1000));
     }
     int step = Math.max(1, RECENT_STEP_MS / latest.format().segmentMs());
-    return index.getStartMs(
-        Math.min(index.findFormatEnd(endIndex - 1), endIndex + Math.floorMod(-endIndex, step)));
+    int roundedIndex =
+        Math.min(index.findFormatEnd(endIndex - 1), endIndex + Math.floorMod(-endIndex, step));
+    return index.getStartMs(index.getStartMs(endIndex) > getResumedMs() ? roundedIndex : endIndex);
   }
 
   /** Returns the position of a cut's in point. */

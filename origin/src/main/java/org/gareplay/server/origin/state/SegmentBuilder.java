@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Discontinuity;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
@@ -17,10 +18,13 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.server.message.MatchClock;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.origin.entry.CaptureInterval;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the chunks of one segment into encrypted generations and hashes of the plaintext. */
 public final class SegmentBuilder {
@@ -94,6 +98,8 @@ public final class SegmentBuilder {
   private int chunkCount;
   private int byteCount;
   private int durationMs;
+  private long pictureEndMs = MatchClock.UNKNOWN;
+  private @Nullable Discontinuity discontinuity;
 
   public SegmentBuilder(
       int streamId,
@@ -140,6 +146,23 @@ public final class SegmentBuilder {
     }
   }
 
+  /** Adds what the publisher has stated about the next chunk. Must precede {@link #addChunk}. */
+  public void addTiming(CaptureChunk chunk, CaptureTime captured, PictureTiming timing) {
+    if (!captured.isKnown()) {
+      addDiscontinuity(new Discontinuity(0, chunk.getDurationMs()));
+    } else if (chunk.getDurationMs() > 0) {
+      pictureEndMs = captured.endMs() - timing.delayMs();
+    }
+    if (timing.discontinuity() != null) {
+      addDiscontinuity(timing.discontinuity());
+    }
+  }
+
+  /** The positions of {@code added} count from the start of the next chunk. */
+  public void addDiscontinuity(Discontinuity added) {
+    discontinuity = added.shiftBy(durationMs).mergeWith(discontinuity);
+  }
+
   /** Finishes the hashes, so it may be called only once. */
   public Result finishSegment(
       long nowMs, CaptureTime captured, boolean live, boolean last, long publisherId) {
@@ -153,6 +176,10 @@ public final class SegmentBuilder {
               rendition.generations));
       contents.addAll(rendition.contents);
     }
+    long capturedAtMs =
+        Math.min(nowMs, captured.isKnown() ? captured.endMs() : interval.getEndMs());
+    long delayMs =
+        pictureEndMs == MatchClock.UNKNOWN ? 0 : Math.max(0, capturedAtMs - pictureEndMs);
     return new Result(
         new SavedSegment(
             streamId,
@@ -162,11 +189,12 @@ public final class SegmentBuilder {
             keyFrame,
             last,
             durationMs,
-            Math.min(nowMs, captured.isKnown() ? captured.endMs() : interval.getEndMs()),
+            capturedAtMs,
             encryption,
             descriptions,
             publisherId,
-            !captured.exact()),
+            !captured.exact(),
+            new PictureTiming(PictureTiming.limitMs(delayMs), discontinuity)),
         contents,
         byteCount);
   }

@@ -8,14 +8,19 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.gareplay.media.Discontinuity;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.message.PictureTiming;
 import org.gareplay.server.origin.entry.SavedSegment;
 import org.jspecify.annotations.Nullable;
 
-/** Locates the saved segments of one stream or upload in the log, in 40 bytes per segment. */
+/** Locates the saved segments of one stream or upload in the log, in 44 bytes per segment. */
 public final class SegmentIndex {
+  /** A smaller rise of the offset may be the jitter of a publisher that states no delay. */
+  private static final int MAX_OFFSET_RISE_MS = 100;
+
   private int[] numbers = new int[4];
   private int[] logIndexes = new int[4];
   private long[] tokens = new long[4];
@@ -29,6 +34,10 @@ public final class SegmentIndex {
   /** The match time at the end of each capture, raised where needed to be ascending. */
   private long[] captureTimesMs = new long[4];
 
+  /** How long before that time each segment's pictures ended. */
+  private int[] pictureDelaysMs = new int[4];
+
+  private final ContinuousRuns runs = new ContinuousRuns();
   private final BitSet keyFrames = new BitSet();
   private final NavigableMap<Integer, StreamFormat> formatsByFirstIndex = new TreeMap<>();
   private final Deque<Timeline.Gap> gaps = new ArrayDeque<>(0);
@@ -46,6 +55,7 @@ public final class SegmentIndex {
       deadlinesMs = Arrays.copyOf(deadlinesMs, 2 * count);
       endsMs = Arrays.copyOf(endsMs, 2 * count);
       captureTimesMs = Arrays.copyOf(captureTimesMs, 2 * count);
+      pictureDelaysMs = Arrays.copyOf(pictureDelaysMs, 2 * count);
     }
     if (latest == null || !latest.format().equals(segment.format())) {
       formatsByFirstIndex.put(count, segment.format());
@@ -62,10 +72,40 @@ public final class SegmentIndex {
     endsMs[count] = getStartMs(count) + segment.durationMs();
     captureTimesMs[count] =
         Math.max(segment.capturedAtMs(), count == 0 ? 0 : captureTimesMs[count - 1] + 1);
+    pictureDelaysMs[count] =
+        PictureTiming.limitMs(
+            captureTimesMs[count] - segment.capturedAtMs() + segment.timing().delayMs());
     numbers[count] = segment.interval().number();
     logIndexes[count] = logIndex;
     tokens[count++] = token;
+    addDiscontinuities(count - 1, segment);
     latest = segment;
+  }
+
+  /** Capture times that do not continue show a pause that earlier releases did not state. */
+  private void addDiscontinuities(int index, SavedSegment segment) {
+    long startMs = getStartMs(index);
+    Discontinuity stated = segment.timing().discontinuity();
+    if (latest != null
+        && (latest.timeEstimated() != segment.timeEstimated()
+            || (stated == null
+                && getOffsetMs(index) - getOffsetMs(index - 1) > MAX_OFFSET_RISE_MS))) {
+      runs.addDiscontinuity(startMs, startMs);
+    }
+    if (stated != null) {
+      runs.addDiscontinuity(
+          startMs + stated.startMs(), startMs + Math.min(stated.endMs(), segment.durationMs()));
+    }
+  }
+
+  /** Returns the run of the segment's last picture, or null if that lies in a discontinuity. */
+  ContinuousRuns.@Nullable Run findRun(int index) {
+    return runs.findRun(getStartMs(index + 1));
+  }
+
+  /** Returns the match time at which a segment's pictures ended, minus its end on the timeline. */
+  long getOffsetMs(int index) {
+    return getCapturedAtMs(index) - pictureDelaysMs[index] - endsMs[index];
   }
 
   public int getCount() {

@@ -106,6 +106,17 @@ public final class StreamHistory {
     return stopEnd != null && stopEnd.logIndex > logIndex;
   }
 
+  /** Returns the match time at which the latest past stop ended, or 0 if there was none. */
+  long getResumedAtMs(String name) {
+    StopEnd stopEnd = findStopEnd(name, Long.MAX_VALUE);
+    return stopEnd == null ? 0 : stopEnd.timeMs;
+  }
+
+  /** Lists each stream that has been in a directory. */
+  List<Integer> listAllStreamIds() {
+    return streamIdsByName.values().stream().flatMap(Set::stream).toList();
+  }
+
   /** Returns the end of the last past stop that began before {@code timeMs}. */
   private @Nullable StopEnd findStopEnd(String name, long timeMs) {
     NavigableMap<Long, StopEnd> stops = stopsByName.get(name);
