@@ -51,7 +51,9 @@ public final class RecordingReader {
       throws InterruptedException {
     for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
       Optional<byte[]> piece =
-          replica.queryMatch(match -> findPiece(match.getRecordings(), recording, pieceIndex));
+          replica.queryAfterPrefetch(
+              (match, reader) -> match.getRecordings().prefetchPiece(recording, pieceIndex, reader),
+              match -> findPiece(match.getRecordings(), recording, pieceIndex));
       if (piece.isPresent()) {
         return piece.get();
       }

@@ -12,8 +12,8 @@ import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.runtime.OriginReplica;
 
 /**
- * Reads saved segments for requests. Few are in memory at a time, which also bounds the reads that
- * wait on the replica's event loop.
+ * Reads saved segments for requests. Few are in memory at a time, which also bounds the replica's
+ * background reads.
  */
 public final class SegmentReader {
   /** Starts the error by which {@link OriginApiClient} recognises a missing file. */
@@ -56,7 +56,8 @@ public final class SegmentReader {
   private byte[] readSource(SegmentId segment) throws InterruptedException {
     for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
       Optional<Supplier<byte[]>> stored =
-          replica.queryMatch(
+          replica.queryAfterPrefetch(
+              (match, reader) -> match.prefetchSegment(segment, reader),
               match -> {
                 if (!match.isSaved(segment)) {
                   throw new CommandException(

@@ -263,18 +263,34 @@ public final class OriginReplica implements AutoCloseable {
    * @throws CommandException while the replica is catching up
    */
   public <T> T queryMatch(Function<MatchState, T> query) {
+    return queryAfterPrefetch((match, reader) -> reader.run(), query);
+  }
+
+  /**
+   * Like {@link #queryMatch}, for a query that reads a file. {@code prefetcher} reads that in the
+   * background, as {@link MatchState#prefetchSegment} does, so the loop does not wait for the disk.
+   */
+  public <T> T queryAfterPrefetch(
+      BiConsumer<MatchState, Runnable> prefetcher, Function<MatchState, T> query) {
     return NodeRunner.awaitResult(
         callOrigin(
             (nowUs, result) -> {
-              try {
-                result.complete(query.apply(origin.getMatch()));
-              } catch (UncheckedIOException | StorageFormatException e) {
-                result.completeExceptionally(e);
-                throw e;
-              } catch (RuntimeException e) {
-                result.completeExceptionally(e);
-              }
+              Runnable reader =
+                  () -> runQuery(result, () -> result.complete(query.apply(origin.getMatch())));
+              runQuery(result, () -> prefetcher.accept(origin.getMatch(), reader));
             }));
+  }
+
+  /** Passes an exception to {@code result}. Only a failure of the disk also stops the replica. */
+  private static void runQuery(CompletableFuture<?> result, Runnable query) {
+    try {
+      query.run();
+    } catch (UncheckedIOException | StorageFormatException e) {
+      result.completeExceptionally(e);
+      throw e;
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+    }
   }
 
   /** Blocks; must not be called from a hook. */

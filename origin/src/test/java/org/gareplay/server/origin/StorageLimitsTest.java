@@ -86,6 +86,20 @@ class StorageLimitsTest extends ThreeReplicaFixture {
   }
 
   @Test
+  void shouldAnswerAPeerAfterABackgroundRead() {
+    replicas.forEach(node -> node.readUs = 300_000);
+    SegmentId segment = cluster.acknowledged.get(0).segment();
+    cluster.listSegmentFiles(followerId).forEach(cluster.nodes.get(followerId).disk::deleteFile);
+    MatchState match = cluster.getOrigin(followerId).getMatch();
+    assertThat(match.readSource(segment)).isNull();
+    cluster.advanceMs(200);
+    assertThat(match.readSource(segment)).isNull();
+
+    cluster.advanceMs(200);
+    assertThat(match.readSource(segment)).isNotNull();
+  }
+
+  @Test
   void shouldBoundTheDeadlinesThatALaggingFollowerReports() {
     for (int index = 0; index < 15; index++) {
       cluster.addPublisher("camera-" + index, 100);

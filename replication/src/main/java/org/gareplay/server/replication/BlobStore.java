@@ -2,10 +2,12 @@ package org.gareplay.server.replication;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
@@ -31,6 +33,9 @@ final class BlobStore {
   /** While a hung sync leaves this many files unsynced, further blobs are dropped. */
   private static final int MAX_UNSYNCED_COUNT = 1024;
 
+  /** A peer repeats a request that exceeds this. */
+  private static final int MAX_PEER_READ_COUNT = 16;
+
   /** A blob whose entry is not applied yet. */
   private static final class StagedBlob {
     final BlobId id;
@@ -43,6 +48,9 @@ final class BlobStore {
 
   /** The first of {@code peerIds} has been asked. The others follow if it lacks the blob. */
   private record Request(long deadlineUs, List<Integer> peerIds) {}
+
+  /** A peer's request whose file is being read in the background. */
+  private record PeerRead(int replicaId, BlobId id) {}
 
   private final ReplicaContext context;
   private final BlobFiles files;
@@ -62,6 +70,7 @@ final class BlobStore {
   private final Map<BlobId, Map<Integer, Boolean>> absentPeerIds = new HashMap<>();
 
   private final Map<BlobId, Request> requests = new LinkedHashMap<>();
+  private final Set<PeerRead> peerReads = new HashSet<>();
 
   /** For each peer, the requests that have timed out since its last answer. */
   private final Map<Integer, Integer> timeoutCounts = new HashMap<>();
@@ -231,11 +240,24 @@ final class BlobStore {
 
   void onBlobRequest(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
-    context.getDataChannel(replicaId).sendUnlessQueued(id, () -> createAnswer(id));
+    PeerRead read = new PeerRead(replicaId, id);
+    if (peerReads.size() < MAX_PEER_READ_COUNT && peerReads.add(read)) {
+      context.runDiskTask(
+          () -> Optional.ofNullable(files.readSyncedFile(id)),
+          file -> sendAnswer(read, file.orElse(null)),
+          failure -> sendAnswer(read, null));
+    }
   }
 
-  private byte[] createAnswer(BlobId id) {
-    byte[] file = files.readValidFile(id);
+  private void sendAnswer(PeerRead read, byte @Nullable [] syncedFile) {
+    peerReads.remove(read);
+    context
+        .getDataChannel(read.replicaId)
+        .sendUnlessQueued(read.id, () -> createAnswer(read.id, syncedFile));
+  }
+
+  private byte[] createAnswer(BlobId id, byte @Nullable [] syncedFile) {
+    byte[] file = syncedFile != null ? syncedFile : files.readValidFile(id);
     if (file != null) {
       return createBlobMessage(id, file);
     }

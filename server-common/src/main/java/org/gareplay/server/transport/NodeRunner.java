@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeRunner implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(NodeRunner.class);
 
-  /** One for the scrubber, and the others for edges' fetches. */
+  /** One for the scrubber, and the others for requests. */
   private static final int READ_THREAD_COUNT = 4;
 
   private final EventLoop loop;

@@ -452,6 +452,15 @@ public final class MatchState {
     return record;
   }
 
+  /** See {@link ReplicatedLog#prefetchBlob}. Calls {@code reader} at once if nothing is saved. */
+  public void prefetchSegment(SegmentId segment, Runnable reader) {
+    if (isSaved(segment.withRendition(0))) {
+      log.prefetchBlob(getLogIndex(segment), reader);
+    } else {
+      reader.run();
+    }
+  }
+
   /** Reads one rendition of a saved segment, or returns null while its file is being repaired. */
   public OriginMessage.@Nullable StoredSegment readSegment(SegmentId segment) {
     MatchEntry entry = readEntry(getLogIndex(segment));

@@ -147,6 +147,11 @@ public final class Recordings {
     return getState(clipName).sealedIds.contains(id);
   }
 
+  /** See {@link ReplicatedLog#prefetchBlob}. */
+  public void prefetchPiece(StoredRecording recording, int pieceIndex, Runnable reader) {
+    log.prefetchBlob(getLogIndex(recording, pieceIndex), reader);
+  }
+
   /** Returns null while the piece's file is being repaired, or if it is lost. */
   public byte @Nullable [] readPiece(StoredRecording recording, int pieceIndex) {
     WireReader blob = log.readBlob(getLogIndex(recording, pieceIndex));
