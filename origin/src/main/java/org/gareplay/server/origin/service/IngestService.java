@@ -240,7 +240,7 @@ public final class IngestService {
     }
     try {
       addChunk(session, stream.streamId(), message);
-    } catch (IllegalArgumentException e) {
+    } catch (RuntimeException e) {
       // The fault is the origin's, so the publisher keeps the segment, and sends it again.
       session.builder = null;
       session.nextSequence = PublisherSession.NO_SEQUENCE;
