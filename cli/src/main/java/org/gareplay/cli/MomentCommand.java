@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.gareplay.server.transport.Json;
 import org.jspecify.annotations.Nullable;
@@ -66,9 +68,11 @@ final class MomentCommand implements Callable<Integer> {
             .put("before_s", beforeSeconds)
             .put("after_s", afterSeconds)
             .put("title", title)
-            .put("idempotency_key", idempotencyKey)
+            .put(
+                "idempotency_key",
+                Objects.requireNonNullElse(idempotencyKey, UUID.randomUUID().toString()))
             .putPOJO("streams", streams);
-    api.printJson(api.connect().sendRequest("POST", "moments", body, TIMEOUT));
+    api.printJson(api.connect().sendIdempotentRequest("POST", "moments", body, TIMEOUT));
     return 0;
   }
 }

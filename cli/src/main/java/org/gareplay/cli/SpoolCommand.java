@@ -1,15 +1,16 @@
 package org.gareplay.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.gareplay.server.api.OriginApiClient;
-import org.gareplay.server.api.WithheldFeedClient;
 import org.gareplay.server.origin.entry.WithheldSegments;
 import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.publisher.SpoolPaths;
 import org.gareplay.server.publisher.WithheldFiles;
-import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.VenueFile;
 import picocli.CommandLine.Command;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Spec;
       "They may be video of a stop, of an earlier match, or older than the saved video."
     })
 final class SpoolCommand {
+  /** The origin deletes each published segment with its own commit. */
+  private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(2);
+
   @Spec private CommandSpec spec;
 
   @Command(
@@ -38,40 +42,39 @@ final class SpoolCommand {
       @Mixin DeploymentOptions deployment, @Mixin SpoolOptions spool, @Mixin DrainOptions drain)
       throws IOException {
     drain.checkOptions();
-    if (!spool.isInOrigin()) {
-      Path directory = spool.findExistingDirectory(deployment);
-      releaseSpool(deployment, spool, directory, drain, directory.toString());
+    if (spool.isInOrigin()) {
+      publishFeedSegments(connectApi(deployment), spool.getStream(), drain.getTimeout());
       return;
     }
-    WithheldFeedClient segments = listFeedSegments(deployment, spool);
-    Path directory = Files.createTempDirectory("gareplay-spool");
-    try {
-      segments.downloadSegments(directory);
-      try {
-        releaseSpool(deployment, spool, directory, drain, "the origin");
-      } finally {
-        segments.deletePublishedSegments(directory);
-      }
-    } finally {
-      Directories.deleteRecursively(directory);
-    }
-  }
-
-  private void releaseSpool(
-      DeploymentOptions deployment,
-      SpoolOptions spool,
-      Path directory,
-      DrainOptions drain,
-      String location)
-      throws IOException {
+    Path directory = spool.findExistingDirectory(deployment);
     VenueFile venue = deployment.readVenue();
     try (SegmentPrinter printer =
             new SegmentPrinter(spool.getStream(), spec.commandLine().getOut());
         PublisherClient publisher =
             PublisherClient.startRelease(
                 venue, deployment.getKeys(), spool.getStream(), directory, printer::printSegment)) {
-      drain.drainSpool(publisher, location, "spool publish", /* discardedFrameCount= */ 0);
+      drain.drainSpool(
+          publisher, directory.toString(), "spool publish", /* discardedFrameCount= */ 0);
       warnUnlessReported(publisher.awaitReported());
+    }
+  }
+
+  private void publishFeedSegments(OriginApiClient api, String stream, Duration timeout)
+      throws IOException {
+    JsonNode result =
+        api.sendIdempotentRequest(
+            "POST",
+            getWithheldPath(stream) + "/publish",
+            Map.of("timeout_s", timeout.toSeconds()),
+            timeout.plus(DELETION_TIMEOUT));
+    result.path("segments").forEach(spec.commandLine().getOut()::println);
+    int withheldCount = result.path("withheld_count").asInt();
+    if (withheldCount > 0) {
+      String reason = result.path("reason").asText();
+      throw new IOException(
+          "%d segment(s) stay withheld in the origin: %s"
+              .formatted(
+                  withheldCount, reason.isEmpty() ? "--drain-timeout-s has passed" : reason));
     }
   }
 
@@ -81,8 +84,13 @@ final class SpoolCommand {
   void discardSegments(@Mixin DeploymentOptions deployment, @Mixin SpoolOptions spool)
       throws IOException {
     if (spool.isInOrigin()) {
-      printDiscardCount(
-          WithheldSegments.REPLICATED, listFeedSegments(deployment, spool).deleteSegments());
+      OriginApiClient api = connectApi(deployment);
+      String path = getWithheldPath(spool.getStream());
+      JsonNode tokens = api.sendRequest("GET", path, null).path("tokens");
+      for (JsonNode token : tokens) {
+        api.sendRequest("DELETE", path + "/" + token.asText(), null);
+      }
+      printDiscardCount(WithheldSegments.REPLICATED, tokens.size());
       return;
     }
     VenueFile venue = deployment.readVenue();
@@ -103,7 +111,10 @@ final class SpoolCommand {
       @Parameters(paramLabel = "HOST:PATH", description = "The spool as 'status' names it.")
           String location)
       throws IOException {
-    if (!PublisherClient.reportNoneWithheld(
+    // An operator's host lacks publisher.token, and a publisher's host lacks admin.token.
+    if (Files.exists(deployment.getKeys().path().resolve("admin.token"))) {
+      connectApi(deployment).sendRequest("POST", "spools/forget", Map.of("spool", location));
+    } else if (!PublisherClient.reportNoneWithheld(
         deployment.readVenue(), deployment.getKeys(), SpoolOptions.DEFAULT_STREAM, location)) {
       throw new IOException("the origin did not answer");
     }
@@ -119,10 +130,12 @@ final class SpoolCommand {
                 .put("discarded_segments", segmentCount));
   }
 
-  private static WithheldFeedClient listFeedSegments(
-      DeploymentOptions deployment, SpoolOptions spool) throws IOException {
-    return new WithheldFeedClient(
-        new OriginApiClient(deployment.readVenue(), deployment.getKeys()), spool.getStream());
+  private static OriginApiClient connectApi(DeploymentOptions deployment) throws IOException {
+    return new OriginApiClient(deployment.readVenue(), deployment.getKeys());
+  }
+
+  private static String getWithheldPath(String stream) {
+    return "feeds/" + stream + "/withheld";
   }
 
   private void warnUnlessReported(boolean reported) {

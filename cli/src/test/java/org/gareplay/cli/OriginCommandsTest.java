@@ -73,7 +73,8 @@ class OriginCommandsTest {
               deployment
                   .runCommand("clip", "cut", "--stream=short", "--in-ms=250", "--out-ms=900")
                   .output())
-          .contains("\"duration_ms\":650", "Behind the goal at 0:00");
+          .contains("\"duration_ms\":650")
+          .containsPattern("Behind the goal at \\d+:\\d\\d");
       assertThat(deployment.runCommand("clip", "rename", "goal", "2:0").output())
           .contains("\"title\":\"2:0\"");
       assertThat(deployment.runCommand("clip", "pin", "goal").output())

@@ -2,8 +2,10 @@ package org.gareplay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.cli.TestDeployment.Result;
 import org.gareplay.server.origin.entry.Clip;
@@ -13,6 +15,7 @@ import org.gareplay.server.originserver.OriginServer;
 import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.runtime.OriginReplica;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,7 +45,9 @@ class SpoolCommandTest {
           .contains("stream live: 1 segment(s) are withheld in", spool);
 
       String location = server.getReplica().getStatus().ingest().withheld().get(0).spool();
-      assertThat(deployment.runCommand("spool", "forget", location).exitCode()).isZero();
+      assertThat(deployment.runCommand("spool", "forget", location + "x").exitCode()).isEqualTo(2);
+      String token = verb.equals("publish") ? "admin.token" : "publisher.token";
+      assertThat(runWithToken(token, "spool", "forget", location).exitCode()).isZero();
       assertThat(deployment.runCommand("status").output()).doesNotContain("withheld");
       deployment.runCommand("publish", "--drain");
       assertThat(deployment.runCommand("status").output()).contains(location);
@@ -91,7 +96,7 @@ class SpoolCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"publish, 1", "discard, 0"})
+  @CsvSource({"publish, 1", "discard, 0", "withdraw, 0"})
   void shouldResolveTheWithheldSegmentsOfAFansCamera(String verb, int expectedCount)
       throws Exception {
     TestDeployment deployment = new TestDeployment(directory);
@@ -119,11 +124,42 @@ class SpoolCommandTest {
       assertThat(deployment.runCommand("status").output())
           .contains("spool publish --stream " + name);
 
-      Result resolved = deployment.runCommand("spool", verb, "--stream=" + name);
+      Result resolved =
+          verb.equals("withdraw")
+              ? runWithToken("admin.token", "clip", verb, name)
+              : runWithToken("admin.token", "spool", verb, "--stream=" + name);
 
       assertThat(resolved.exitCode()).as(resolved.error()).isZero();
       assertThat(deployment.runCommand("status").output()).doesNotContain("withheld");
       assertThat(replica.getStatus().segmentCount()).isEqualTo(expectedCount);
     }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void shouldLeaveASpoolThatRootDrainsToItsOwner() throws Exception {
+    TestDeployment deployment = new TestDeployment(directory);
+    deployment.runCommand("publish", "--built-in", "--segments=1", "--drain-timeout-s=1");
+    Path spool = directory.resolve("spool/live");
+    Files.setAttribute(spool, "unix:uid", 4321);
+    try (OriginServer server = deployment.startOrigin(directory.resolve("data"))) {
+      deployment.runCommand("publish", "--drain");
+      assertThat(server.getReplica().getStatus().segmentCount()).isOne();
+    }
+
+    for (String name : List.of("receipts", "last-run")) {
+      assertThat(Files.getAttribute(spool.resolve(name), "unix:uid")).isEqualTo(4321);
+    }
+  }
+
+  /** Runs a command on a host that has only one token. */
+  private Result runWithToken(String tokenFile, String... words) throws IOException {
+    Path keys = Files.createTempDirectory(directory, "keys");
+    for (String name : List.of("ca.crt", tokenFile)) {
+      Files.copy(directory.resolve("keys").resolve(name), keys.resolve(name));
+    }
+    List<String> arguments = new ArrayList<>(List.of(words));
+    arguments.addAll(List.of("--venue=" + directory.resolve("venue.json"), "--keys=" + keys));
+    return TestDeployment.runPlainCommand(arguments.toArray(String[]::new));
   }
 }

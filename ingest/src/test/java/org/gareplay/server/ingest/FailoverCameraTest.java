@@ -17,6 +17,7 @@ import org.gareplay.media.StreamFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FailoverCameraTest {
@@ -112,6 +113,29 @@ class FailoverCameraTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("a slate that precedes the primary's first video cannot know its frame rate")
+  void playsASlateAtTheRateOfAPrimaryThatHasNotConnectedYet() throws IOException {
+    Path slate =
+        TestVideos.createVideo(
+            directory.resolve("slate.png"), "-f lavfi -i color=white:s=160x90 -frames:v 1");
+    FailoverCamera.BackupOpener opener =
+        FfmpegCamera.prepareBackup(
+            new CameraInput(slate.toString(), null, true), TestVideos.SMALL_FORMAT);
+    ScriptedCamera primary = new ScriptedCamera();
+    primary.framesPerSecond = 0;
+    try (Camera camera = new FailoverCamera(primary, opener, TIMEOUT)) {
+      camera.readChunk();
+      int slateRate = camera.getFramesPerSecond();
+      primary.framesPerSecond = 30;
+      primary.chunks.addItem(createChunks(1).get(0));
+      while (camera.isOnBackup() || camera.getTiming().slate()) {
+        camera.readChunk();
+      }
+      assertThat(camera.getFramesPerSecond()).isEqualTo(slateRate);
+    }
+  }
+
   private static List<CaptureChunk> createChunks(int segmentCount) {
     return BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, FORMAT, segmentCount)
         .segments()
@@ -147,6 +171,7 @@ class FailoverCameraTest {
     final Channel<CaptureChunk> chunks = new Channel<>(100);
     final Semaphore readCount = new Semaphore(0);
     final Map<CaptureChunk, Integer> endsMs = new IdentityHashMap<>();
+    volatile int framesPerSecond = 30;
     volatile boolean closed;
     private CaptureChunk latest;
 
@@ -158,7 +183,7 @@ class FailoverCameraTest {
 
     @Override
     public int getFramesPerSecond() {
-      return 30;
+      return framesPerSecond;
     }
 
     @Override

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts all cameras at one instant. The clip routes list and edit the result. */
 public final class MomentRoutes {
+  /** How long ago a client first sent a request that it repeats. */
+  static final String AGE_HEADER = "X-Age-Ms";
+
   private static final double DEFAULT_BEFORE_SECONDS = 10;
   private static final int MAX_SECONDS = Command.CutMoment.MAX_DURATION_MS / 1000;
   private static final int MAX_KEY_LENGTH = 200;
@@ -50,7 +53,8 @@ public final class MomentRoutes {
   }
 
   private void cutMoment(Context context) throws IOException, InterruptedException {
-    long arrivedAtMs = replica.getWallTimeMs() - ApiRouter.getRequestAgeMs(context);
+    long arrivedAtMs =
+        replica.getWallTimeMs() - ApiRouter.getRequestAgeMs(context) - readAgeMs(context);
     Command.CutMoment command =
         createCommand(Requests.readJson(context, MomentRequest.class), arrivedAtMs);
     if (replica.queryMatch(match -> match.getCatalogue().findClip(command.name()) == null)) {
@@ -58,6 +62,14 @@ public final class MomentRoutes {
       awaitOutPoint(context, command);
     }
     ClipRoutes.sendClip(replica, context, replica.executeCommand(command));
+  }
+
+  private static long readAgeMs(Context context) {
+    String text = Objects.requireNonNullElse(context.header(AGE_HEADER), "0");
+    if (!text.matches("\\d{1,9}")) {
+      throw new IllegalArgumentException("header " + AGE_HEADER + " must have 1 to 9 digits");
+    }
+    return Long.parseLong(text);
   }
 
   static Command.CutMoment createCommand(MomentRequest request, long nowMs) throws IOException {

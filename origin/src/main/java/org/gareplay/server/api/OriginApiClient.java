@@ -89,7 +89,9 @@ public final class OriginApiClient {
     for (URI replica : uris) {
       try {
         JsonNode status =
-            readJson(awaitResponse(openConnection(replica, "status", HEALTH_TIMEOUT_MS)));
+            readJson(
+                awaitResponse(
+                    openConnection(replica, "status", HEALTH_TIMEOUT_MS), /* idempotent= */ true));
         if (!status.path("problem").isNull()) {
           unhealthy.add(replica);
         } else {
@@ -111,12 +113,21 @@ public final class OriginApiClient {
   /** Returns the first successful response, or throws the preferred replica's failure. */
   private HttpURLConnection callReplicas(String path, int timeoutMs, RequestWriter writer)
       throws IOException {
+    return callReplicas(path, timeoutMs, /* idempotent= */ false, writer);
+  }
+
+  private HttpURLConnection callReplicas(
+      String path, int timeoutMs, boolean idempotent, RequestWriter writer) throws IOException {
     List<RetryableException> failures = new ArrayList<>();
     for (int index = 0; index < replicas.size(); index++) {
       try {
         HttpURLConnection connection = openConnection(replicas.get(index), path, timeoutMs);
-        writer.writeRequest(connection);
-        awaitResponse(connection);
+        try {
+          writer.writeRequest(connection);
+        } catch (IOException e) {
+          throw idempotent ? new RetryableException(Failures.describeFailure(e)) : e;
+        }
+        awaitResponse(connection, idempotent);
         Collections.rotate(replicas, -index);
         return connection;
       } catch (RetryableException e) {
@@ -136,21 +147,35 @@ public final class OriginApiClient {
   /** Sends {@code body} as JSON to {@code path} below {@code /api/v1/}. */
   public JsonNode sendRequest(String method, String path, @Nullable Object body)
       throws IOException {
-    return sendRequest(method, path, body, Duration.ofMillis(REQUEST_TIMEOUT_MS));
-  }
-
-  /** Like {@link #sendRequest(String, String, Object)}, for a request that the origin may delay. */
-  public JsonNode sendRequest(String method, String path, @Nullable Object body, Duration timeout)
-      throws IOException {
     byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
     return readJson(
         callReplicas(
             path,
-            (int) timeout.toMillis(),
+            REQUEST_TIMEOUT_MS,
             connection -> {
               if (!method.equals("GET")) {
                 writeBody(connection, method, new ByteArrayInputStream(bytes), bytes.length);
               }
+            }));
+  }
+
+  /**
+   * Sends a request that may be executed twice, and that the origin may delay. Any failure of a
+   * replica moves it to the next, which learns how long ago it was first sent.
+   */
+  public JsonNode sendIdempotentRequest(String method, String path, Object body, Duration timeout)
+      throws IOException {
+    byte[] bytes = Json.MAPPER.writeValueAsBytes(body);
+    long startNs = System.nanoTime();
+    return readJson(
+        callReplicas(
+            path,
+            (int) Math.min(Integer.MAX_VALUE, timeout.toMillis()),
+            /* idempotent= */ true,
+            connection -> {
+              long ageMs = (System.nanoTime() - startNs) / 1_000_000;
+              connection.setRequestProperty(MomentRoutes.AGE_HEADER, Long.toString(ageMs));
+              writeBody(connection, method, new ByteArrayInputStream(bytes), bytes.length);
             }));
   }
 
@@ -259,13 +284,14 @@ public final class OriginApiClient {
   }
 
   /** Returns {@code connection} once it has a successful response, and throws any other's error. */
-  private static HttpURLConnection awaitResponse(HttpURLConnection connection) throws IOException {
-    boolean readOnly = connection.getRequestMethod().equals("GET");
+  private static HttpURLConnection awaitResponse(HttpURLConnection connection, boolean idempotent)
+      throws IOException {
+    boolean repeatable = idempotent || connection.getRequestMethod().equals("GET");
     int status;
     try {
       status = connection.getResponseCode();
     } catch (IOException e) {
-      throw readOnly ? new RetryableException(Failures.describeFailure(e)) : e;
+      throw repeatable ? new RetryableException(Failures.describeFailure(e)) : e;
     }
     if (status < 300) {
       return connection;
@@ -274,7 +300,7 @@ public final class OriginApiClient {
       JsonNode body = stream == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(stream);
       String message = body.path("error").asText("request failed") + " (HTTP " + status + ")";
       // A 503 with Retry-After has had no effect.
-      throw status == 503 && (readOnly || connection.getHeaderField("Retry-After") != null)
+      throw status == 503 && (repeatable || connection.getHeaderField("Retry-After") != null)
           ? new RetryableException(message)
           : new IOException(message);
     }

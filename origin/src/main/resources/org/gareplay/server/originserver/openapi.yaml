@@ -309,6 +309,11 @@ paths:
       x-role: editor
       operationId: cutMoment
       summary: Publish one clip with an angle from each camera. Waits for an out point up to 60 s ahead.
+      parameters:
+        - name: X-Age-Ms
+          in: header
+          description: How long ago a repeated request was first sent. The default of "at" is that much earlier.
+          schema: {type: integer, minimum: 0, maximum: 999999999}
       requestBody:
         required: true
         content:
@@ -463,6 +468,55 @@ paths:
       summary: Delete a withheld segment for good, if it exists.
       responses:
         "200": {$ref: "#/components/responses/WithheldTokens"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/withheld/publish:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      x-role: admin
+      operationId: publishWithheldSegments
+      summary: Append a feed's withheld segments to its stream. A repetition saves none twice.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                timeout_s: {type: integer, minimum: 1, default: 60}
+      responses:
+        "200":
+          description: The saved segments, and the number that stay withheld.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+                  withheld_count: {type: integer}
+                  reason: {type: string, description: The latest refusal of a segment. It may be empty.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/spools/forget:
+    post:
+      x-role: admin
+      operationId: forgetSpool
+      summary: Clear the count of withheld segments of a lost or moved spool. Deletes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [spool]
+              properties:
+                spool: {type: string, description: "HOST:PATH, as in the status."}
+      responses:
+        "200":
+          description: The request's body.
+          content:
+            application/json:
+              schema: {type: object, properties: {spool: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds/{name}/resume:
     parameters: [$ref: "#/components/parameters/Name"]

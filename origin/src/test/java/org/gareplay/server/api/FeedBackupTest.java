@@ -72,7 +72,7 @@ class FeedBackupTest {
       origins.requestAsOperator(0, "POST streams/" + name + "/resume");
       restoreFromBackup(origins, backup);
 
-      origins.publishWithheldSegments(name, directory.resolve("release"));
+      origins.publishWithheldSegments(name);
 
       assertThat(origins.requestAsOperator(0, "GET streams/" + name + "/segments").path("segments"))
           .hasSize(2);

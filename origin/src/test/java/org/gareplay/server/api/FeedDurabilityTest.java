@@ -195,7 +195,7 @@ class FeedDurabilityTest {
 
     int savedCount = (int) countSavedSegments();
     assertWithheldInTheLog(SEGMENT_COUNT - savedCount);
-    origins.publishWithheldSegments(name, directory.resolve("release"));
+    origins.publishWithheldSegments(name);
     waitUntil(() -> countSavedSegments() == SEGMENT_COUNT);
     waitUntil(() -> listWithheldSegments().isEmpty());
   }

@@ -9,7 +9,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -184,15 +183,12 @@ final class LoopbackOrigins implements AutoCloseable {
   }
 
   /** Does what {@code spool publish} does for a fan's camera. */
-  void publishWithheldSegments(String feedName, Path spool) throws IOException {
-    WithheldFeedClient segments =
-        new WithheldFeedClient(new OriginApiClient(venue, keys), feedName);
-    segments.downloadSegments(Files.createDirectories(spool));
-    try (PublisherClient release =
-        PublisherClient.startRelease(venue, keys, feedName, spool, manifest -> {})) {
-      assertThat(release.awaitDrained(Duration.ofSeconds(60))).isTrue();
-    }
-    segments.deletePublishedSegments(spool);
+  void publishWithheldSegments(String feedName) throws IOException {
+    JsonNode result =
+        new OriginApiClient(venue, keys)
+            .sendIdempotentRequest(
+                "POST", "feeds/" + feedName + "/withheld/publish", Map.of(), Duration.ofMinutes(2));
+    assertThat(result.path("withheld_count").asInt(-1)).as(result.toString()).isZero();
   }
 
   /** Repeats the approval after each 202: on a busy host, transcoding outlasts one request. */

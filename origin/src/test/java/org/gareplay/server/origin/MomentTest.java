@@ -245,6 +245,8 @@ class MomentTest {
       String name = execute(new Command.CutForFan(stream, -1)).requireOk();
       assertThat(getMatch().getCatalogue().getClip(name).title()).isEqualTo(stream + " at 0:15");
     }
+    String name = execute(new Command.CutInterval("late", "", "", 250, 900)).requireOk();
+    assertThat(getMatch().getCatalogue().getClip(name).title()).isEqualTo("late at 0:05");
   }
 
   private long readStartMs(Moment.Angle angle) {

@@ -53,6 +53,7 @@ public final class PublisherClient implements AutoCloseable {
   private final List<MessageClient> replicas = new CopyOnWriteArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private volatile int withheldCount;
+  private volatile String latestRefusal = "";
   private volatile Set<Integer> unreachableReplicas = Set.of();
   private final Map<String, Integer> discardCountsByReason = new ConcurrentSkipListMap<>();
 
@@ -302,6 +303,11 @@ public final class PublisherClient implements AutoCloseable {
     return new TreeMap<>(discardCountsByReason);
   }
 
+  /** Returns the reason for which the origin has last refused a segment, or "". */
+  public String getLatestRefusal() {
+    return latestRefusal;
+  }
+
   /** Drops all messages to and from these replicas, as a network fault would. */
   public void setUnreachableReplicas(Set<Integer> replicaIds) {
     unreachableReplicas = replicaIds;
@@ -367,6 +373,7 @@ public final class PublisherClient implements AutoCloseable {
 
     @Override
     public void onRefused(String reason, Action action) {
+      latestRefusal = reason;
       if (action == Action.RETRY || !reason.equals(loggedRejectionReason)) {
         logger
             .atWarn()

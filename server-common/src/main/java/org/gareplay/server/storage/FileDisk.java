@@ -10,10 +10,12 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +46,7 @@ public final class FileDisk implements Disk {
   /** Few, because a disk that shares its time lengthens each call, which would pass for a stall. */
   public static final int SYNC_THREAD_COUNT = 4;
 
+  private static final boolean RUNS_AS_ROOT = "root".equals(System.getProperty("user.name"));
   private static final int REWRITE_CHUNK_BYTES = 1 << 20;
 
   /** Stays in the processor's cache between the read and the checksum. */
@@ -129,6 +132,16 @@ public final class FileDisk implements Disk {
   }
 
   private static FileChannel openForAppend(Path file) throws IOException {
+    if (RUNS_AS_ROOT && Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+      openOrCreate(file).close();
+      // The service account that owns the directory must be able to use it afterwards.
+      Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+          .setOwner(Files.getOwner(file.toAbsolutePath().getParent()));
+    }
+    return openOrCreate(file);
+  }
+
+  private static FileChannel openOrCreate(Path file) throws IOException {
     return FileChannel.open(
         file,
         Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),

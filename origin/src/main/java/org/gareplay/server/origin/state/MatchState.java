@@ -113,6 +113,9 @@ public final class MatchState {
     if (change.segment() != null) {
       applySegment(logIndex, change.requestId(), change.segment());
     }
+    if (record != null || change.clip() != null || change.recording() != null) {
+      withheldSegments.deleteFeeds(this::isFeedDiscarded);
+    }
     int unrecordedCount = unrecordedSegments.size();
     entry.deadlines().forEach(this::applyDeadline);
     if (change.segment() == null && unrecordedSegments.size() < unrecordedCount) {
@@ -142,6 +145,14 @@ public final class MatchState {
     streamHistory.applyDirectory(getDirectory(), directory, record.getSignedAtMs(), logIndex);
     directoryRecord = record;
     directory.streams().forEach(entry -> publicStreamIds.add(entry.streamId()));
+  }
+
+  /** Returns whether an operator has withdrawn a fan's camera, or removed its stream. */
+  private boolean isFeedDiscarded(String name) {
+    Clip feed = catalogue.findClip(name);
+    Directory.Entry former = streamHistory.findFormerStream(name);
+    return (feed != null && feed.state() == Clip.State.WITHDRAWN)
+        || (former != null && former.stopped());
   }
 
   private void applyRecordingChange(int logIndex, RecordingChange change) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
@@ -16,7 +17,7 @@ import org.gareplay.server.replication.ReplicatedLog;
 
 /**
  * The segments of fans' cameras that wait for an operator's decision. Each is a blob of the log,
- * and outlasts its feed.
+ * and outlasts its feed, unless that is withdrawn or removed.
  */
 public final class WithheldFeedSegments {
   private final ReplicatedLog log;
@@ -40,7 +41,20 @@ public final class WithheldFeedSegments {
     }
   }
 
+  void deleteFeeds(Predicate<String> discarded) {
+    for (String feedName : List.copyOf(logIndexesByFeed.keySet())) {
+      if (discarded.test(feedName)) {
+        getLogIndexes(feedName).values().forEach(log::deleteBlob);
+        logIndexesByFeed.remove(feedName);
+      }
+    }
+  }
+
+  /** Earlier releases kept the segments of a withdrawn feed until such a change. */
   void deleteSegment(RecordingChange.DeleteWithheld change) {
+    if (!containsSegment(change.clipName(), change.token())) {
+      return;
+    }
     SortedMap<Long, Integer> logIndexes = getLogIndexes(change.clipName());
     log.deleteBlob(getLogIndex(change.clipName(), change.token()));
     logIndexes.remove(change.token());
