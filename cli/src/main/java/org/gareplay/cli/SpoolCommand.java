@@ -94,8 +94,8 @@ final class SpoolCommand {
       return;
     }
     VenueFile venue = deployment.readVenue();
-    String stream = spool.getStream();
     Path directory = spool.findExistingDirectory(deployment);
+    String stream = WithheldFiles.readStream(directory).orElse(spool.getStream());
     printDiscardCount(directory.toString(), WithheldFiles.deleteFiles(directory));
     warnUnlessReported(
         PublisherClient.reportNoneWithheld(
@@ -115,7 +115,7 @@ final class SpoolCommand {
     if (Files.exists(deployment.getKeys().path().resolve("admin.token"))) {
       connectApi(deployment).sendRequest("POST", "spools/forget", Map.of("spool", location));
     } else if (!PublisherClient.reportNoneWithheld(
-        deployment.readVenue(), deployment.getKeys(), SpoolOptions.DEFAULT_STREAM, location)) {
+        deployment.readVenue(), deployment.getKeys(), /* stream= */ null, location)) {
       throw new IOException("the origin did not answer");
     }
   }

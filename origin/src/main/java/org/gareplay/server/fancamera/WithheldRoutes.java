@@ -59,18 +59,16 @@ public final class WithheldRoutes {
   private void forgetSpool(Context context) throws IOException {
     String spool =
         Requests.requireField(Requests.readJson(context, ForgetRequest.class).spool(), "spool");
-    WithheldSegments listed =
-        replica.getStatus().ingest().withheld().stream()
-            .filter(segments -> !spool.isEmpty() && segments.spool().equals(spool))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new CommandException(
-                        CommandResult.Status.NOT_FOUND,
-                        "the status lists no withheld segments in \"" + spool + "\""));
+    if (spool.equals(WithheldSegments.REPLICATED)
+        || replica.getStatus().ingest().withheld().stream()
+            .noneMatch(segments -> segments.spool().equals(spool))) {
+      throw new CommandException(
+          CommandResult.Status.NOT_FOUND,
+          "the status lists no withheld segments in \"" + spool + "\"");
+    }
     OriginOptions options = replica.getOptions();
     if (!PublisherClient.reportNoneWithheld(
-        options.venue(), options.keys(), listed.stream(), spool)) {
+        options.venue(), options.keys(), /* stream= */ null, spool)) {
       throw new CommandException(CommandResult.Status.UNAVAILABLE, "the leader did not answer");
     }
     context.json(new ForgetRequest(spool));

@@ -245,7 +245,7 @@ class MomentTest {
       String name = execute(new Command.CutForFan(stream, -1)).requireOk();
       assertThat(getMatch().getCatalogue().getClip(name).title()).isEqualTo(stream + " at 0:15");
     }
-    String name = execute(new Command.CutInterval("late", "", "", 250, 900)).requireOk();
+    String name = execute(new Command.CutInterval("", "", "late", 250, 900)).requireOk();
     assertThat(getMatch().getCatalogue().getClip(name).title()).isEqualTo("late at 0:05");
   }
 

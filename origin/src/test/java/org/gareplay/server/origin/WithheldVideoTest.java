@@ -233,6 +233,22 @@ class WithheldVideoTest extends ShortSegmentFixture {
   }
 
   @Test
+  void shouldKeepTheCountIfAnotherStreamHasASpoolAtTheSameLocation() {
+    setStopped(true);
+    recordOffline();
+    drainSpool();
+    cluster.crashNode(PUBLISHER);
+    VirtualCluster.Node other = cluster.addPublisher("goal", 2000);
+    other.nodePublisher.setSpoolLocation(getStatus().withheld().get(0).spool());
+    cluster.advanceMs(2000);
+    assertWithheld(OFFLINE_COUNT);
+
+    other.nodePublisher.setForgetting(true);
+    cluster.advanceMs(500);
+    assertThat(getStatus().withheld()).isEmpty();
+  }
+
+  @Test
   void shouldCountWithheldVideoThroughRestartsUntilItIsDeleted() {
     setStopped(true);
     recordOffline();

@@ -89,6 +89,7 @@ public final class Publisher {
   private long segmentToken;
   private @Nullable CaptureContext captureContext;
   private boolean drainOnly;
+  private boolean forgetting;
   private boolean diskFull;
   private boolean standby;
   private boolean atSegmentStart = true;
@@ -173,6 +174,11 @@ public final class Publisher {
    */
   public void setDrainOnly() {
     drainOnly = true;
+  }
+
+  /** Makes the report of an empty spool clear the counts of all streams at its location. */
+  public void setForgetting(boolean forgetting) {
+    this.forgetting = forgetting;
   }
 
   /** Mixes the start time into the seed, so that a restart with the same seed reuses no token. */
@@ -430,6 +436,7 @@ public final class Publisher {
         mainCamera,
         spoolLocation,
         spool.getWithheldCount(),
+        forgetting,
         !isReportConfirmed());
   }
 

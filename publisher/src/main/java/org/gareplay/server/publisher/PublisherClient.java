@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -153,21 +154,25 @@ public final class PublisherClient implements AutoCloseable {
   /**
    * Tells the origin that the spool at {@code location} has no withheld segments, and returns
    * whether it answered. It does not open the spool, which another publisher may be using.
+   *
+   * @param stream the spool's stream, or null for any
    */
   public static boolean reportNoneWithheld(
-      VenueFile venue, KeyDirectory keys, String stream, String location) throws IOException {
+      VenueFile venue, KeyDirectory keys, @Nullable String stream, String location)
+      throws IOException {
     Path emptySpool = Files.createTempDirectory("gareplay-spool");
     try (PublisherClient client =
         start(
             venue,
             keys,
-            stream,
+            Objects.requireNonNullElse(stream, "any"),
             StreamFormat.BASIC,
             emptySpool,
             manifest -> {},
             publisher -> {
               publisher.setDrainOnly();
               publisher.setSpoolLocation(location);
+              publisher.setForgetting(stream == null);
             })) {
       return client.awaitReported();
     } finally {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.message.CaptureContext;
@@ -60,6 +61,18 @@ public final class WithheldFiles {
               .getDurationMs();
     }
     return durationMs;
+  }
+
+  /** Returns the stream of the spool's withheld segments, if one has an intact chunk. */
+  public static Optional<String> readStream(Path spoolDirectory) throws IOException {
+    for (Path file : listFiles(spoolDirectory)) {
+      WireReader frame = Frames.openFrame(Files.readAllBytes(file), 0, Integer.MAX_VALUE);
+      if (frame != null) {
+        frame.readUint8();
+        return Optional.of(frame.readString());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the number of deleted segments. */

@@ -9,8 +9,9 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param onBackup whether a backup input replaces the camera
  * @param skippedMs the video that the camera's source has skipped in this run
  * @param mainCamera whether a new stream should rank first
- * @param spoolLocation identifies the spool across runs, and tells an operator where it is
+ * @param spoolLocation identifies the stream's spool across runs, and tells an operator where it is
  * @param withheldCount the segments that wait in the spool for an operator's decision
+ * @param forgetting whether the count is 0 for every stream at that location
  * @param confirmationRequested whether the leader should confirm that its log holds that count
  */
 public record PublisherReport(
@@ -19,8 +20,10 @@ public record PublisherReport(
     boolean mainCamera,
     String spoolLocation,
     int withheldCount,
+    boolean forgetting,
     boolean confirmationRequested) {
-  public static final PublisherReport NONE = new PublisherReport(false, 0, false, "", 0, false);
+  public static final PublisherReport NONE =
+      new PublisherReport(false, 0, false, "", 0, false, false);
 
   static PublisherReport readFrom(WireReader in) {
     return new PublisherReport(
@@ -29,12 +32,14 @@ public record PublisherReport(
         in.readBoolean(),
         in.readString(),
         in.readInt32("withheld count", 0, Integer.MAX_VALUE),
+        in.readBoolean(),
         in.readBoolean());
   }
 
   void writeTo(WireWriter writer) {
     writer.writeBoolean(onBackup).writeInt32((int) Math.min(skippedMs, Integer.MAX_VALUE));
     writer.writeBoolean(mainCamera);
-    writer.writeString(spoolLocation).writeInt32(withheldCount).writeBoolean(confirmationRequested);
+    writer.writeString(spoolLocation).writeInt32(withheldCount);
+    writer.writeBoolean(forgetting).writeBoolean(confirmationRequested);
   }
 }
