@@ -1,9 +1,11 @@
 package org.gareplay.protocol.edge.admission;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 
@@ -69,6 +71,9 @@ public final class DownloaderBudget {
     /** For a silent phone, when it must have answered if it is alive and the tower works. */
     long answerDueUs = Times.FOREVER_US;
 
+    /** For a silent phone, whether it is known to run, so that only its link can have failed. */
+    BooleanSupplier isRunning = () -> false;
+
     /** Whether it was the permit of a head that has failed. */
     boolean failed;
   }
@@ -81,6 +86,14 @@ public final class DownloaderBudget {
   private double limit;
   private double settledLimit;
   private double totalLimit;
+  private double sectorLimit = Double.POSITIVE_INFINITY;
+
+  /** The holders of the other edges' permits, and the heads that have just left for those. */
+  private Set<Integer> peerPhoneIds = new HashSet<>();
+
+  /** By head that has left for another edge, until when this edge's video counts for it. */
+  private final Map<Integer, Long> transferExpiryTimesUs = new HashMap<>();
+
   private boolean recoveryPending;
   private int unsuppliedClusterCount;
 
@@ -93,13 +106,35 @@ public final class DownloaderBudget {
     this.settledLimit = settledLimit;
   }
 
+  /** Sets the limit of all the sector's edges together, and the holders of the others' permits. */
+  public void setSectorLimit(double sectorLimit, Set<Integer> peerPhoneIds) {
+    this.sectorLimit = sectorLimit;
+    this.peerPhoneIds = new HashSet<>(peerPhoneIds);
+    this.peerPhoneIds.addAll(transferExpiryTimesUs.keySet());
+  }
+
+  /** Returns the phones that the carrier may count because of this edge's video. */
+  public Set<Integer> getPhoneIds() {
+    Set<Integer> phoneIds = new HashSet<>(permitsByPhoneId.keySet());
+    phoneIds.addAll(transferExpiryTimesUs.keySet());
+    return phoneIds;
+  }
+
+  /** Frees the permits of all ended downloads, once a pause has outlasted them. */
+  public void expireEndedDownloads() {
+    permitsByPhoneId.values().removeIf(permit -> permit.referenceCount == 0);
+  }
+
   public void expireDownloaders(long nowUs) {
+    transferExpiryTimesUs.values().removeIf(expiryUs -> expiryUs <= nowUs);
     permitsByPhoneId
         .values()
         .removeIf(
             permit ->
                 permit.expiresAtUs <= nowUs
-                    || (permit.answerDueUs <= nowUs && responsiveAtUs >= permit.endedAtUs));
+                    || (permit.answerDueUs <= nowUs
+                        && responsiveAtUs >= permit.endedAtUs
+                        && !permit.isRunning.getAsBoolean()));
   }
 
   public boolean holdsPermit(int phoneId) {
@@ -124,7 +159,18 @@ public final class DownloaderBudget {
     boolean held = holdsPermit(phoneId);
     // A relay keeps its permit. A direct download pauses while the permits in use exceed its limit.
     return (held && priority.compareTo(Priority.RELAY) <= 0)
-        || permitsByPhoneId.size() + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount);
+        || (permitsByPhoneId.size() + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount)
+            && fitsSectorLimit(phoneId, priority));
+  }
+
+  /** Returns whether all the sector's downloaders, with {@code phoneId}, are few enough. */
+  private boolean fitsSectorLimit(int phoneId, Priority priority) {
+    long peerCount = peerPhoneIds.stream().filter(peerId -> !holdsPermit(peerId)).count();
+    boolean counted = holdsPermit(phoneId) || peerPhoneIds.contains(phoneId);
+    long count = permitsByPhoneId.size() + peerCount + (counted ? 0 : 1);
+    return priority.compareTo(Priority.RELAY) < 0
+        ? counted || count <= sectorLimit
+        : count <= sectorLimit * (1 - RESERVED_SHARE / 2);
   }
 
   private double getPermitLimit(Priority priority, double awaitedCount) {
@@ -244,13 +290,16 @@ public final class DownloaderBudget {
 
   /**
    * Shortens the wait for the ended download of a silent phone. If other phones answer, and this
-   * one does not although a stall would be over, its link has been down or its queue empty for a
-   * whole window.
+   * one does not although a stall would be over, it has stopped and receives nothing.
    *
    * @param queueUs how long its messages may wait in the tower
+   * @param isRunning whether it is known to run. Its link may then be in a longer stall, which
+   *     delivers its video later, so the wait stays as long as for any download.
    */
-  public void abandonDownload(long nowUs, int phoneId, long queueUs) {
-    getPermit(phoneId).answerDueUs = nowUs + WINDOW_US + queueUs;
+  public void abandonDownload(long nowUs, int phoneId, long queueUs, BooleanSupplier isRunning) {
+    Permit permit = getPermit(phoneId);
+    permit.answerDueUs = nowUs + WINDOW_US + queueUs;
+    permit.isRunning = isRunning;
   }
 
   /** Notes that the ended download of {@code phoneId} was that of a head which has failed. */
@@ -258,9 +307,15 @@ public final class DownloaderBudget {
     getPermit(phoneId).failed = !isDownloading(phoneId);
   }
 
-  /** Frees the permit of a head that continues at another edge, which counts it from now on. */
-  public void transferDownload(int phoneId) {
-    permitsByPhoneId.remove(phoneId);
+  /**
+   * Frees the permit of a head that leaves for another edge with its share. That edge may not
+   * supply it, so it counts against the sector's limit for a stall and the carrier's window.
+   */
+  public void transferDownload(long nowUs, int phoneId) {
+    if (permitsByPhoneId.remove(phoneId) != null) {
+      transferExpiryTimesUs.put(phoneId, nowUs + FailoverBudget.LIMIT_US + WINDOW_US);
+      peerPhoneIds.add(phoneId);
+    }
   }
 
   /**

@@ -17,6 +17,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.DownloaderShares;
+import org.gareplay.protocol.edge.admission.PeerDownloaders;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.roster.ClusterRoster;
 import org.gareplay.protocol.edge.roster.Head;
@@ -24,6 +25,7 @@ import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -60,6 +62,8 @@ final class Sector {
   private final DownloaderShares regularShares;
 
   private final BlockOwners owners;
+  private final PeerDownloaders peerDownloaders;
+  private long budgetsUpdatedAtUs = Times.NEVER_US;
   private long preferredClusterCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
@@ -106,6 +110,7 @@ final class Sector {
     shares = new DownloaderShares(blockCount);
     regularShares = new DownloaderShares(blockCount);
     owners = new BlockOwners(config, host);
+    peerDownloaders = new PeerDownloaders(config, host);
     preferredBlockCount =
         IntStream.range(0, venue.blocks().size()).filter(this::isPreferredEdge).count();
   }
@@ -205,12 +210,30 @@ final class Sector {
       boolean transferred = wholeCluster && roster.isHead(leaving);
       removeSession(nowUs, leaving, true);
       if (transferred) {
-        downloaders.transferDownload(leaving.phoneId);
+        downloaders.transferDownload(nowUs, leaving.phoneId);
       }
     }
   }
 
+  /**
+   * Withdraws the permit limits from before a pause, in which the blocks may have moved. After a
+   * long pause it withdraws the permits too, because the other edges stop counting them.
+   */
+  void detectPause(long nowUs) {
+    long pauseUs = nowUs - budgetsUpdatedAtUs;
+    if (pauseUs > 2 * FailoverBudget.LIMIT_US) {
+      clusters.values().forEach(cluster -> cluster.roster.endSupply(nowUs));
+      downloaders.expireEndedDownloads();
+    }
+    if (pauseUs > FailoverBudget.LIMIT_US / 2) {
+      clusters.values().forEach(cluster -> cluster.roster.onOutageEnded(nowUs));
+      updateBudgets(nowUs);
+    }
+  }
+
   private void updateBudgets(long nowUs) {
+    budgetsUpdatedAtUs = nowUs;
+    boolean peerPermitsKnown = peerDownloaders.areReportsCurrent(nowUs);
     preferredClusterCount = clusters.keySet().stream().filter(this::isPreferredEdge).count();
     shares.setPhoneCounts(nowUs, scheduler.getPermitWeights());
     regularShares.setPhoneCounts(nowUs, scheduler.getPhoneCounts());
@@ -221,9 +244,16 @@ final class Sector {
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       ClusterRoster roster = entry.getValue().roster;
       double share = getDownloaderShare(shares, entry.getKey());
-      totalLimit += share;
+      // An edge that does not report may have granted the whole share. Only the heads that it
+      // supplied add no downloader, and one further permit is for a first head.
+      boolean unknown = !peerPermitsKnown && roster.isArriving(nowUs);
+      double usableShare =
+          unknown
+              ? Math.max(roster.getAdoptedCount(), Math.min(share, 1))
+              : roster.getUsableShare(nowUs, share);
+      totalLimit += unknown ? Math.min(share, usableShare + 1) : share;
       unsuppliedCount += roster.isAwaitingFirstHead() ? 1 : 0;
-      limit += roster.getUsableShare(nowUs, share);
+      limit += usableShare;
       settledLimit += roster.isSettled(nowUs) ? share : 0;
       entry
           .getValue()
@@ -234,6 +264,7 @@ final class Sector {
     }
     downloaders.setLimits(limit, settledLimit);
     downloaders.setTotalLimit(totalLimit);
+    downloaders.setSectorLimit(getSectorPermitCount(), peerDownloaders.getPhoneIds(nowUs));
     downloaders.setUnsuppliedClusterCount(unsuppliedCount);
     directDownloads
         .getBudget()
@@ -245,6 +276,7 @@ final class Sector {
   /** Updates the clusters; direct downloads assume at most {@code cautiousMbps} of the sector. */
   void updateHeads(long nowUs, double cautiousMbps) {
     this.cautiousMbps = cautiousMbps;
+    detectPause(nowUs);
     updateBudgets(nowUs);
     downloaders.expireDownloaders(nowUs);
     Map<Integer, Integer> headCounts = planHeadCounts(nowUs);
@@ -257,6 +289,7 @@ final class Sector {
       entry.getValue().updateHeads(nowUs, Objects.requireNonNull(headCounts.get(entry.getKey())));
     }
     owners.sendDueReport(nowUs, clusters);
+    peerDownloaders.sendDueReport(nowUs, downloaders.getPhoneIds());
   }
 
   /**
@@ -302,9 +335,17 @@ final class Sector {
     return headCounts;
   }
 
-  void onOwnerReport(long nowUs, byte[] message) {
+  static boolean acceptsMessage(byte[] message) {
+    return BlockOwners.isReport(message) || PeerDownloaders.isReport(message);
+  }
+
+  void onEdgeMessage(long nowUs, byte[] message) {
     try {
-      owners.onReport(nowUs, message);
+      if (BlockOwners.isReport(message)) {
+        owners.onReport(nowUs, message);
+      } else {
+        peerDownloaders.onReport(nowUs, message);
+      }
     } catch (MalformedMessageException e) {
       counters.countDrop("edge_messages", e);
     }
@@ -327,16 +368,21 @@ final class Sector {
    * phones here can use, because that edge may still serve the rest.
    */
   private double getDownloaderShare(DownloaderShares division, int block) {
-    double usableCount =
-        DownloaderShares.USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
-    // A phone that has enrolled in another sector may still be attached to this one.
-    double permitCount = Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
+    double permitCount = getSectorPermitCount();
     return isPreferredEdge(block)
         ? division.getPermitCount(
             block, permitCount, (double) preferredBlockCount / preferredClusterCount)
         : Math.min(
             division.getPermitCount(block, permitCount, 1),
             2.0 * Objects.requireNonNull(clusters.get(block)).roster.getSessions().size());
+  }
+
+  /** Returns the downloader permits of all the sector's edges. */
+  private double getSectorPermitCount() {
+    double usableCount =
+        DownloaderShares.USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
+    // A phone that has enrolled in another sector may still be attached to this one.
+    return Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
   }
 
   /** Expires silent sessions, and reviews the demand. */

@@ -127,6 +127,11 @@ final class Candidate {
     return witnessedAtUs;
   }
 
+  /** Returns whether peers have heard it well after its newest message to the edge. */
+  boolean hasOutlivedLink() {
+    return witnessedAtUs > session.getHeardAtUs() + FailoverBudget.SILENCE_US;
+  }
+
   /** Returns the latest time at which transmitter, receiver and tower link are known to work. */
   long getServedAtUs() {
     return Math.min(witnessedAtUs, receivingAtUs);

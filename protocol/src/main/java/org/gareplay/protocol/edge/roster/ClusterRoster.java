@@ -152,10 +152,20 @@ public final class ClusterRoster {
     return nowUs - Math.max(claims.getArrivedAtUs(), congestedAtUs) >= ClaimHandler.HANDOVER_US;
   }
 
+  /** Returns whether the downloads of a previous edge may still count. */
+  public boolean isArriving(long nowUs) {
+    return nowUs - claims.getArrivedAtUs() < ClaimHandler.HANDOVER_US;
+  }
+
+  /** Returns how many heads have brought their downloads along from the previous edge. */
+  public int getAdoptedCount() {
+    return claims.getAdoptedCount();
+  }
+
   /** Returns how many of the {@code share} of downloader permits the cluster may use now. */
   public double getUsableShare(long nowUs, double share) {
     int adoptedCount = claims.getAdoptedCount();
-    if (nowUs - claims.getArrivedAtUs() < ClaimHandler.HANDOVER_US && adoptedCount > 0) {
+    if (isArriving(nowUs) && adoptedCount > 0) {
       return Math.max(adoptedCount, Math.min(share, adoptedCount + 1));
     }
     return isSettled(nowUs) ? share : Math.min(share, Math.max(1, share / 2));
@@ -164,6 +174,17 @@ public final class ClusterRoster {
   /** Restarts all timeouts, after a time in which the edge could not hear its phones. */
   public void resetEvidence(long nowUs) {
     detector.resetEvidence(nowUs);
+  }
+
+  /** Notes the end of a pause or a cut of this edge, in which another may have served the block. */
+  public void onOutageEnded(long nowUs) {
+    claims.onArrival(nowUs);
+    detector.resetEvidence(nowUs);
+  }
+
+  /** Ends the downloads of all senders, which must then be admitted again. */
+  public void endSupply(long nowUs) {
+    roster.terms.forEach(term -> supply.endSupply(nowUs, term, false));
   }
 
   public void addSession(Session session) {
@@ -293,9 +314,7 @@ public final class ClusterRoster {
     long reachableAtUs =
         session.getConfirmedAtUs() > heardAtUs ? session.getConfirmedAtUs() : nowUs;
     if (!roster.positions.isEmpty() && reachableAtUs - heardAtUs > LIMIT_US / 2) {
-      // The edge was paused or cut off, and another one may have served the cluster meanwhile.
-      claims.onArrival(nowUs);
-      detector.resetEvidence(nowUs);
+      onOutageEnded(nowUs);
     }
     detector.onMessage(nowUs);
   }

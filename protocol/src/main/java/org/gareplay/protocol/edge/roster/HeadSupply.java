@@ -43,7 +43,10 @@ final class HeadSupply {
     if (term.overdue) {
       RoundTripEstimator roundTrip = term.head.session.roundTrip;
       downloaders.abandonDownload(
-          nowUs, term.getPhoneId(), roundTrip.getTimeoutUs() - roundTrip.getMinimumUs());
+          nowUs,
+          term.getPhoneId(),
+          roundTrip.getTimeoutUs() - roundTrip.getMinimumUs(),
+          term.candidate::hasOutlivedLink);
     }
   }
 

@@ -403,7 +403,7 @@ class DirectDownloadsTest {
   void shouldNotServeFormerHeadWithoutPermit() {
     downloaders.beginDownload(0);
     addRequest(0, storeClip(1).get(0), 1);
-    downloaders.transferDownload(0);
+    downloaders.transferDownload(nowUs, 0);
 
     downloads.serveRequests(nowUs + TICK_US, false);
     assertThat(getDownloadedBytes()).isZero();

@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,7 +55,7 @@ class DownloaderBudgetTest {
   void shouldReleasePermitOfSilentHeadOnlyAfterPromptRoundTrip() {
     long nowUs = ENDED_AT_US + 2 * SECOND_US;
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> false);
     budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - 1);
     budget.recordContact(nowUs, OTHER_ID, ENDED_AT_US);
     assertThat(isPermitFree(nowUs)).isFalse();
@@ -66,12 +67,45 @@ class DownloaderBudgetTest {
   @Test
   void shouldKeepPermitOfHeadThatAnswersAfterStall() {
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> false);
     budget.recordContact(ENDED_AT_US + 50_000, OTHER_ID, ENDED_AT_US);
     assertThat(isPermitFree(ENDED_AT_US + SECOND_US)).isFalse();
 
     assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, 0)).isTrue();
     assertThat(isPermitFree(ENDED_AT_US + 3 * SECOND_US)).isFalse();
+  }
+
+  @Test
+  void shouldKeepPermitOfSilentHeadThatStillRuns() {
+    long nowUs = ENDED_AT_US + 3 * SECOND_US;
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> true);
+    budget.recordContact(nowUs, OTHER_ID, nowUs - 50_000);
+
+    assertThat(isPermitFree(nowUs)).isFalse();
+    assertThat(isPermitFree(ENDED_AT_US + 6 * SECOND_US)).isTrue();
+  }
+
+  @Test
+  void shouldCountPermitsOfOtherEdgesAgainstSectorLimit() {
+    budget.setLimits(3, 3);
+    budget.setSectorLimit(3, Set.of(HEAD_ID, 3, 4));
+
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.FIRST_HEAD)).isFalse();
+    assertThat(budget.canAdmit(3, DownloaderBudget.Priority.ADOPTED_HEAD)).isTrue();
+    budget.setSectorLimit(3, Set.of(HEAD_ID, 3));
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.FIRST_HEAD)).isTrue();
+  }
+
+  @Test
+  void shouldCountTransferredHeadAgainstSectorLimitForTwoSeconds() {
+    budget.setSectorLimit(1, Set.of());
+    budget.transferDownload(ENDED_AT_US, HEAD_ID);
+    assertThat(isPermitFree(ENDED_AT_US + 2 * SECOND_US - 1)).isFalse();
+    assertThat(budget.getPhoneIds()).containsExactly(HEAD_ID);
+
+    budget.expireDownloaders(ENDED_AT_US + 2 * SECOND_US);
+    assertThat(budget.getPhoneIds()).isEmpty();
   }
 
   @ParameterizedTest
@@ -117,7 +151,7 @@ class DownloaderBudgetTest {
     budget.setTotalLimit(3);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isFalse();
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> false);
     assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isTrue();
     budget.setTotalLimit(2);
     assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isFalse();
