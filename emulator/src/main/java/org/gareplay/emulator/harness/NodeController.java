@@ -136,11 +136,22 @@ final class NodeController {
       context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS));
       reconcileProcess(node);
     }
-    if (context.replicas.stream().noneMatch(replica -> replica.isStarted)
-        && Stream.concat(context.edges.stream(), context.cameras.stream())
-            .noneMatch(client -> client.isRunning() && context.canReachOrigin(client))) {
+    if (isMatchTimeLost()) {
       cameras.values().forEach(SimulatedCamera::onMatchTimeLost);
     }
+  }
+
+  /** A client that started after the last replica had stopped has not learned the match time. */
+  private boolean isMatchTimeLost() {
+    long stoppedAtUs =
+        context.replicas.stream().mapToLong(replica -> replica.crashedAtUs).max().orElseThrow();
+    return context.replicas.stream().noneMatch(replica -> replica.isStarted)
+        && Stream.concat(context.edges.stream(), context.cameras.stream())
+            .noneMatch(
+                client ->
+                    client.isRunning()
+                        && client.startedAtUs < stoppedAtUs
+                        && context.canReachOrigin(client));
   }
 
   /** A cut with {@code leader_only} follows the leadership, and stays put during an election. */

@@ -176,6 +176,23 @@ class ServerFaultSimulationTest extends SimulationFixture {
         .anyMatch(played -> played.outcome().isWhole() && played.segment() > 600_000 / segmentMs);
   }
 
+  @Test
+  void restartsOfAllClientsDuringAnOutageOfTheOrigin_keepTheHistoryInTheOriginsNumbers()
+      throws IOException {
+    runScenario(
+        createSmallScenario(
+            "layout.0.phones=3",
+            "duration_s=26",
+            "streams.0.segment_ms=200",
+            """
+      events=[{'at_s':6,'duration_s':10,'action':'crash','target':{'role':'origin'}},
+              {'at_s':8,'duration_s':1,'action':'crash','target':{'role':'edge'}},
+              {'at_s':12,'duration_s':2,'action':'crash','target':{'role':'camera'}}]"""));
+
+    assertThat(readEvents(HistoryEvent.Played.class))
+        .anyMatch(played -> played.outcome().isWhole() && played.segment() > 3000);
+  }
+
   private Report runFault(String eventFields) throws IOException {
     return runScenario(
         createSmallScenario(
