@@ -172,6 +172,7 @@ final class HeadMonitor {
   }
 
   void onHeadAppointed(int phone) {
+    endTrialOfResignedHead(phone);
     roles.onAppointed(phone);
     unstartedHeads.set(phone);
     pollRole(phone);
@@ -179,6 +180,14 @@ final class HeadMonitor {
     if (!startedHeads.get(phone)) {
       vacancies.onAppointed(
           context.getNowUs(), phone, context.getCurrentCluster(context.phones.get(phone)));
+    }
+  }
+
+  /** A phone that has left its role within its trial begins another term, with its own start. */
+  private void endTrialOfResignedHead(int phone) {
+    PhoneSample sample = context.driver.getPhoneSample(phone);
+    if (sample != null && !sample.head() && roles.isRemoved(phone)) {
+      endTrial(phone);
     }
   }
 

@@ -76,6 +76,19 @@ class FailoverMeasurementTest extends HarnessFixture {
   }
 
   @Test
+  void headReappointedWithinASecondOfItsEarlierStart_countsAsReplacement() throws IOException {
+    startRun(HEAD_CRASH);
+    startAppointedHead(4, 0, 1000);
+    startAppointedHead(6.7, 1, 1000);
+    advanceTo(6.9);
+    harness.onHeadRemoved(6_900_000, 1, true);
+    stopTransmitting(7.1, 1);
+    driver.heads.remove(1);
+    startAppointedHead(7.4, 1, 1000);
+    assertThat(finishRun().getNumber("failover_max_ms")).isCloseTo(400, within(1.0));
+  }
+
+  @Test
   void headOfTwoEdges_isLostAfterOneRemoval() throws IOException {
     startRun(HEAD_CRASH);
     startAppointedHead(5, 0, 100);
