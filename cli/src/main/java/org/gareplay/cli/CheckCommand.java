@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "check", description = "Checks a history against the four promises.")
+@Command(name = "check", description = "Checks a history against the promises.")
 final class CheckCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_COUNT_PER_PROMISE = 10;
 

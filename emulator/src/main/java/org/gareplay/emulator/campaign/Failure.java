@@ -10,6 +10,7 @@ public enum Failure {
   DURABILITY,
   PLAYOUT,
   FAILOVER,
+  CHURN,
   COLLAPSE,
   /** A running phone lacks a segment that it requested. */
   UNSERVED,

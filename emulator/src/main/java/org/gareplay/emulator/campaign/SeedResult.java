@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,7 +56,7 @@ public record SeedResult(
 
   static SeedResult ofReport(Scenario scenario, Report report, Family family) {
     Map<Failure, String> failures = new EnumMap<>(Failure.class);
-    for (Promise promise : Promise.values()) {
+    for (Promise promise : EnumSet.complementOf(EnumSet.of(Promise.TOWER))) {
       report.formatViolations().stream()
           .filter(line -> line.startsWith(promise.getJsonName()))
           .findFirst()

@@ -1,56 +1,49 @@
 package org.gareplay.emulator.check;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.gareplay.emulator.history.FailoverTimer;
 import org.gareplay.emulator.history.HistoryAnalyser;
 import org.gareplay.emulator.history.HistoryEvent;
-import org.gareplay.emulator.history.PhoneFaults;
 import org.gareplay.emulator.history.PhoneSegmentJoiner;
 import org.gareplay.protocol.phone.Outcome;
 
 /**
  * Finds the failures that explicit skips would hide: a tower collapse, skips after the loss of a
- * head, and a run in which nothing plays. Only the last is a violation, and only without a fault.
+ * head, and a run in which nothing plays. The last is a violation only without a fault.
  */
 final class DeliveryChecker implements HistoryAnalyser {
   private final Verdict verdict;
-  private final PhoneFaults faults = new PhoneFaults();
+  private final ChurnChecker churn;
   private final PhoneSegmentJoiner joiner = new PhoneSegmentJoiner(this::countSegment);
-  private final FailoverTimer timer = new FailoverTimer(this::endLoss);
-  private final Map<Integer, Long> replacedAtUsByCluster = new HashMap<>();
   private long nowUs;
   private boolean hasFault;
   private boolean hasSkipAfterPublication;
-  private int collapseCount;
   private long scoredCount;
   private long unpublishedCount;
   private long skipCount;
-  private long headLossSkipCount;
 
   DeliveryChecker(Verdict verdict) {
     this.verdict = verdict;
+    churn = new ChurnChecker(verdict::addViolation);
   }
 
   @Override
   public void accept(HistoryEvent event) {
     joiner.accept(event);
     nowUs = event.timeUs();
-    faults.accept(event);
-    timer.accept(event);
+    churn.accept(event);
     hasFault |= event instanceof HistoryEvent.Fault;
-    collapseCount += event instanceof HistoryEvent.TowerCollapsed ? 1 : 0;
+    if (event instanceof HistoryEvent.TowerCollapsed) {
+      verdict.addViolation(new Violation(Promise.TOWER, nowUs, "a sector collapsed"));
+    }
   }
 
   @Override
   public void finishHistory(long endUs) {
     joiner.finishHistory(endUs);
-    if (collapseCount > 0) {
-      verdict.addFinding("A tower sector collapsed " + collapseCount + " times.");
-    }
-    if (headLossSkipCount > 0) {
+    if (churn.getUnchargedSkipCount() > 0) {
       verdict.addFinding(
-          "Healthy phones skipped " + headLossSkipCount + " segments after the loss of a head.");
+          "Healthy phones skipped "
+              + churn.getUnchargedSkipCount()
+              + " segments after the loss of a head, beside other faults or skips.");
     }
     if (scoredCount == 0 && unpublishedCount > 0 && !hasFault) {
       verdict.addViolation(
@@ -68,10 +61,6 @@ final class DeliveryChecker implements HistoryAnalyser {
     }
   }
 
-  private void endLoss(FailoverTimer.Failover failover) {
-    replacedAtUsByCluster.put(failover.loss().cluster(), nowUs);
-  }
-
   private void countSegment(PhoneSegmentJoiner.PhoneSegment scored) {
     if (scored.published() == null) {
       unpublishedCount++;
@@ -81,11 +70,7 @@ final class DeliveryChecker implements HistoryAnalyser {
     if (scored.played() != null && scored.played().outcome() == Outcome.SKIPPED) {
       skipCount++;
       hasSkipAfterPublication |= scored.played().timeUs() >= scored.published().timeUs();
-      long startUs = scored.captured().getStartUs();
-      boolean followsLoss =
-          timer.hasUnreplacedLoss(scored.cluster())
-              || replacedAtUsByCluster.getOrDefault(scored.cluster(), Long.MIN_VALUE) >= startUs;
-      headLossSkipCount += followsLoss && faults.isUnaffectedSince(scored.phone(), startUs) ? 1 : 0;
+      churn.addSkip(scored, scored.played().timeUs());
     }
   }
 }

@@ -7,7 +7,7 @@ import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.RunEnded;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
 
-/** Checks a history against the four promises. It shares no logic with the phone. */
+/** Checks a history against the promises. It shares no logic with the phone. */
 public final class HistoryChecker implements Consumer<HistoryEvent> {
   public static final long MAX_FAILOVER_US = 1_000_000;
 

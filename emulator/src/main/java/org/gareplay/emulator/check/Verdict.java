@@ -18,7 +18,7 @@ public final class Verdict {
     findings.add(finding);
   }
 
-  /** Returns one sentence per failure of delivery that breaks none of the four promises. */
+  /** Returns one sentence per failure of delivery that breaks no promise. */
   public List<String> getFindings() {
     return List.copyOf(findings);
   }

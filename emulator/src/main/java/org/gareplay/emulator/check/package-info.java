@@ -1,2 +1,2 @@
-/** Checks a history against the four promises. */
+/** Checks a history against the promises. */
 package org.gareplay.emulator.check;

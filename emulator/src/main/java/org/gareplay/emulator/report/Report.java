@@ -139,7 +139,7 @@ public record Report(JsonNode json) {
         .forEach(violation -> lines.add("violation: " + violation));
     lines.add(
         switch (getExitCode()) {
-          case 0 -> "All four promises held.";
+          case 0 -> "All promises held.";
           case 1 -> "A promise was broken.";
           default -> "The run is incomplete: a process was lost, and did not return.";
         });

@@ -96,7 +96,11 @@ class BaselineTest {
   @Test
   void unicastCollapsesTheTower() throws IOException {
     Report report = simulateCluster("protocol=unicast");
-    assertThat(report.formatViolations()).singleElement().asString().contains("played none");
+    assertThat(report.formatViolations())
+        .filteredOn(line -> !line.startsWith("tower"))
+        .singleElement()
+        .asString()
+        .contains("played none");
     assertThat(report.formatSummary()).contains("sector collapsed");
     assertThat(report.getNumber("tower_collapses")).isPositive();
     assertThat(report.getNumber("full_share")).isZero();

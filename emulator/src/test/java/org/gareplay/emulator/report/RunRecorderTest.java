@@ -253,9 +253,38 @@ class RunRecorderTest {
   }
 
   @Test
-  void summaryNamesACollapseAndTheSkipsOfHealthyPhonesAfterAHeadsLoss() throws IOException {
+  void collapseBreaksAPromise() throws IOException {
+    history.addEvent(new HistoryEvent.TowerCollapsed(9_000_000));
+    recordRun();
+
+    Report report = Report.readFile(directory);
+    assertThat(report.formatViolations()).containsExactly("tower at 9000 ms: a sector collapsed");
+    assertThat(report.getExitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void skipOfHealthyPhoneAfterAHeadsLossBreaksAPromise() throws IOException {
+    Report report = recordSkipsAfterHeadLoss();
+
+    assertThat(report.formatViolations())
+        .singleElement()
+        .asString()
+        .startsWith("churn at 6010 ms: phone 0 skipped segment 1");
+    assertThat(report.getExitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void skipAfterAHeadsLossAndAServersFaultIsOnlyAFinding() throws IOException {
+    history.addEvent(
+        new HistoryEvent.Fault(2_500_000, "crash", false, List.of(), List.of("edge-0"), List.of()));
+
+    assertThat(recordSkipsAfterHeadLoss().formatSummary())
+        .contains("All promises held.", "skipped 1 segments after the loss of a head");
+  }
+
+  /** Phone 0 is healthy, phone 1 is the lost head, and phone 2 is in another cluster. */
+  private Report recordSkipsAfterHeadLoss() throws IOException {
     history
-        .addEvent(new HistoryEvent.TowerCollapsed(9_000_000))
         .addSegment(1)
         .addSegment(5)
         .addOnline(0, 0)
@@ -272,12 +301,7 @@ class RunRecorderTest {
           .addPlayed(14_010, phone, 5, Outcome.SKIPPED);
     }
     recordRun();
-
-    assertThat(Report.readFile(directory).formatSummary())
-        .contains(
-            "All four promises held.",
-            "sector collapsed",
-            "skipped 1 segments after the loss of a head");
+    return Report.readFile(directory);
   }
 
   @Test
