@@ -62,6 +62,24 @@ public final class TimelineMonitor {
     return stream == null ? -1 : stream.latestNumber();
   }
 
+  /**
+   * Returns whether {@code segment} is late although the origin has run since its capture, and
+   * another stream is on schedule.
+   */
+  public boolean isBacklog(long nowUs, SegmentId segment) {
+    Timeline.Stream own = timeline.findStream(segment.streamId());
+    long toleranceMs = timeline.playoutDelayMs() / 4;
+    return own != null
+        && segment.number() < own.getNumberAt(nowUs / 1000 - toleranceMs)
+        && segment.number() >= own.getNumberAt(resumedAtMs)
+        && timeline.streams().stream()
+            .anyMatch(
+                other ->
+                    other.streamId() != own.streamId()
+                        && other.latestNumber() + 1
+                            >= other.getNumberAt(timeline.timeMs() - toleranceMs));
+  }
+
   /** Returns whether relaying the backlog {@code segment} would only delay later video. */
   public boolean isSkipped(SegmentId segment) {
     return segment.number() <= skippedNumbers.getOrDefault(segment.streamId(), -1);

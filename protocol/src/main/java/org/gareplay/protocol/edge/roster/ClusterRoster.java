@@ -149,12 +149,17 @@ public final class ClusterRoster {
    * edge's downloads count, or while this edge's would remain queued if another took over.
    */
   public boolean isSettled(long nowUs) {
-    return nowUs - Math.max(claims.getArrivedAtUs(), congestedAtUs) >= ClaimHandler.HANDOVER_US;
+    return nowUs - getSupplyFaultAtUs() >= ClaimHandler.HANDOVER_US;
   }
 
   /** Returns whether the downloads of a previous edge may still count. */
   public boolean isArriving(long nowUs) {
     return nowUs - claims.getArrivedAtUs() < ClaimHandler.HANDOVER_US;
+  }
+
+  /** Returns when the heads' downlinks last lagged, or an edge's outage or a move last ended. */
+  public long getSupplyFaultAtUs() {
+    return Math.max(claims.getArrivedAtUs(), congestedAtUs);
   }
 
   /** Returns how many heads have brought their downloads along from the previous edge. */

@@ -34,6 +34,7 @@ final class HeadLink {
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private List<Turn> turns = Collections.emptyList();
   private long turnsFreeAtUs = Times.NEVER_US;
+  private double minKbps;
   private long downlinkFreeAtUs = Times.NEVER_US;
 
   /** How long the turns take to carry the optional symbols that count until the given time. */
@@ -76,7 +77,12 @@ final class HeadLink {
   }
 
   double getKbps(double typicalKbps) {
-    return report.downlinkKbps() > 0 ? report.downlinkKbps() : typicalKbps;
+    return Math.max(minKbps, report.downlinkKbps() > 0 ? report.downlinkKbps() : typicalKbps);
+  }
+
+  /** Sets the rate below which a measurement of the downlink is disregarded. */
+  void setMinKbps(double minKbps) {
+    this.minKbps = minKbps;
   }
 
   long getTransferUs(double kilobits, double typicalKbps) {

@@ -26,8 +26,8 @@ final class HeadLinks {
    */
   private static final double MIN_PLAUSIBLE_KBPS = 1000;
 
-  /** A queue confirms a lower rate for this long: five of the longest segments. */
-  private static final long CONFIRMATION_US = 10_000_000;
+  /** A queue confirms a lower rate for this long: three of the longest segments. */
+  private static final long CONFIRMATION_US = 6_000_000;
 
   private final List<Head> heads;
   private final List<HeadLink> links = new ArrayList<>();
@@ -71,11 +71,16 @@ final class HeadLinks {
   List<HeadLink> listSenders(long nowUs) {
     List<HeadLink> senders = listLinks();
     laggedAtUs = senders.stream().anyMatch(link -> link.isLagging(nowUs)) ? nowUs : laggedAtUs;
+    senders.forEach(link -> link.setMinKbps(getMinKbps(nowUs)));
     senders.removeIf(link -> link.head.hasBlockedDownlink(heads, 3 * STALL_US / 2));
     double limitUs =
         STALL_US + Quantiles.getMedian(senders, link -> link.head.getQueueDelayUs(nowUs), 0);
     senders.removeIf(link -> link.head.getQueueDelayUs(nowUs) > limitUs);
     return senders;
+  }
+
+  private double getMinKbps(long nowUs) {
+    return nowUs - laggedAtUs < CONFIRMATION_US ? 0 : MIN_PLAUSIBLE_KBPS;
   }
 
   /**
@@ -96,14 +101,14 @@ final class HeadLinks {
    * Further heads are temporary, and a rendition that needs them would outlast them.
    */
   double getDownlinkKbps(long nowUs, int headCount) {
-    double minKbps = nowUs - laggedAtUs < CONFIRMATION_US ? 0 : MIN_PLAUSIBLE_KBPS;
     List<HeadLink> current = listLinks();
     double fallbackKbps = getTypicalKbps();
     current.removeIf(link -> !link.head.supplied);
+    current.forEach(link -> link.setMinKbps(getMinKbps(nowUs)));
     // A cluster that reports 0 sets no limit, although its next head will be as slow.
     return DOWNLINK_LOAD_SHARE
         * current.stream()
-            .mapToDouble(link -> Math.max(minKbps, link.getKbps(fallbackKbps)))
+            .mapToDouble(link -> link.getKbps(fallbackKbps))
             .average()
             .orElse(Double.isFinite(fallbackKbps) ? fallbackKbps : 0)
         * Math.max(1, Math.min(headCount, current.size()));

@@ -30,6 +30,9 @@ final class LiveSupply {
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
+  /** Per stream, the newest segment that was relayed as a camera's backlog. */
+  private final Map<Integer, Integer> backlogNumbers = new HashMap<>();
+
   /** Whether the live window may hold generations that this cluster should relay and has not. */
   private boolean behind = true;
 
@@ -145,8 +148,18 @@ final class LiveSupply {
     return entries;
   }
 
+  /** Returns whether {@code segment} is relayed as a backlog, and if so remembers that. */
+  boolean markBacklog(long nowUs, SegmentId segment) {
+    boolean backlog = catalogue.getTimelines().isBacklog(nowUs, segment);
+    if (backlog) {
+      backlogNumbers.merge(segment.streamId(), segment.number(), Math::max);
+    }
+    return backlog;
+  }
+
   /**
    * Every phone lacks a shed layer, so their requests would take the permits that key layers need.
+   * For the same reason, a request for a backlog gets only spare permits, as an early one does.
    */
   UplinkMessage.SymbolRequest removeShedLayers(long nowUs, UplinkMessage.SymbolRequest request) {
     SegmentId segment = request.segment();
@@ -157,7 +170,7 @@ final class LiveSupply {
         segment,
         removeShedLayers(nowUs, segment, request.deficits()),
         removeShedLayers(nowUs, segment, request.ownDeficits()),
-        request.early(),
+        request.early() || segment.number() <= backlogNumbers.getOrDefault(segment.streamId(), -1),
         request.forClip());
   }
 
