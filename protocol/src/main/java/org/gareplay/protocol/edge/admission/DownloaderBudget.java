@@ -94,6 +94,7 @@ public final class DownloaderBudget {
   /** By head that has left for another edge, until when this edge's video counts for it. */
   private final Map<Integer, Long> transferExpiryTimesUs = new HashMap<>();
 
+  private boolean borrowingAllowed;
   private boolean recoveryPending;
   private int unsuppliedClusterCount;
 
@@ -159,8 +160,22 @@ public final class DownloaderBudget {
     boolean held = holdsPermit(phoneId);
     // A relay keeps its permit. A direct download pauses while the permits in use exceed its limit.
     return (held && priority.compareTo(Priority.RELAY) <= 0)
-        || (permitsByPhoneId.size() + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount)
+        || ((permitsByPhoneId.size() + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount)
+                || (priority == Priority.OVERDUE && canBorrow(held)))
             && fitsSectorLimit(phoneId, priority));
+  }
+
+  /**
+   * Returns whether a download may take a permit that the other edges leave. Heads can fill a small
+   * edge's whole share. One loan per edge bounds what edges admit between two reports.
+   */
+  private boolean canBorrow(boolean held) {
+    return borrowingAllowed && unsuppliedClusterCount == 0 && countBurstPermits() == (held ? 1 : 0);
+  }
+
+  /** Sets whether the other edges' permits are known, and all clusters have settled here. */
+  public void setBorrowingAllowed(boolean borrowingAllowed) {
+    this.borrowingAllowed = borrowingAllowed;
   }
 
   /** Returns whether all the sector's downloaders, with {@code phoneId}, are few enough. */

@@ -264,6 +264,7 @@ final class Sector {
     }
     downloaders.setLimits(limit, settledLimit);
     downloaders.setTotalLimit(totalLimit);
+    downloaders.setBorrowingAllowed(peerPermitsKnown && settledLimit >= totalLimit);
     downloaders.setSectorLimit(getSectorPermitCount(), peerDownloaders.getPhoneIds(nowUs));
     downloaders.setUnsuppliedClusterCount(unsuppliedCount);
     directDownloads

@@ -98,6 +98,19 @@ class DownloaderBudgetTest {
   }
 
   @Test
+  void shouldBorrowOnePermitThatOtherEdgesLeave() {
+    budget.setBorrowingAllowed(true);
+    budget.setSectorLimit(5, Set.of(3, 4, 5));
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.OVERDUE)).isFalse();
+    budget.setSectorLimit(5, Set.of(3));
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.OVERDUE)).isTrue();
+
+    budget.recordBurst(ENDED_AT_US, OTHER_ID);
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.OVERDUE)).isTrue();
+    assertThat(budget.canAdmit(4, DownloaderBudget.Priority.OVERDUE)).isFalse();
+  }
+
+  @Test
   void shouldCountTransferredHeadAgainstSectorLimitForTwoSeconds() {
     budget.setSectorLimit(1, Set.of());
     budget.transferDownload(ENDED_AT_US, HEAD_ID);
