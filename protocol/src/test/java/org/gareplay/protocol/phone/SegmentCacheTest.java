@@ -6,11 +6,15 @@ import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.testing.TestWindows;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,6 +118,24 @@ class SegmentCacheTest {
     assertThat(phone.store.listContents())
         .containsKeys(
             replay.stream().map(segment -> segment.getGeneration(0).id()).toArray(Long[]::new));
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void shouldDecodeAnOverheardWindowOnceWithAFullCache() {
+    TestPhone phone = enrolPhone(1);
+    List<TestSegment> overheard =
+        List.of(network.origin.captureSegment(TestOrigin.GOAL_CAMERA_ID, 5000, false));
+    phone.receiveRecord(overheard.get(0).record());
+
+    TestWindows.encodeSymbols(overheard, 40, new SplittableRandom(1))
+        .forEach(phone::receiveFromHead);
+
+    assertThat(phone.store.listContents()).containsKey(overheard.get(0).getGeneration(0).id());
+    network.streamSegments(2);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+    assertThat(phone.store.listContents())
+        .doesNotContainKey(overheard.get(0).getGeneration(0).id());
   }
 
   private TestPhone enrolPhone(long cacheBytes) {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.gareplay.protocol.access.ContentKey;
@@ -66,6 +68,14 @@ public final class SegmentCache {
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
   private int retainedBytes;
+
+  /**
+   * What was stored at {@link #storedAtUs}. It outlasts that event, because a decoder would solve
+   * an evicted generation again at once, without end.
+   */
+  private final Set<Long> newContentIds = new HashSet<>();
+
+  private long storedAtUs = Times.NEVER_US;
   private long packDueUs = Times.NEVER_US;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
@@ -355,13 +365,19 @@ public final class SegmentCache {
     generation.complete = true;
     generation.verified = true;
     accountSegment(generation.segment, true);
+    if (storedAtUs != timer.getNowUs()) {
+      storedAtUs = timer.getNowUs();
+      newContentIds.clear();
+    }
+    newContentIds.add(generation.info.id());
     contents.putContent(generation.info, content);
     contents.listExcess(this::isContentNeeded).forEach(this::removeContent);
   }
 
   private boolean isContentNeeded(long generationId) {
     GenerationState generation = findGeneration(generationId);
-    return generation != null && isNeeded.test(generation.segment.id);
+    return newContentIds.contains(generationId)
+        || (generation != null && isNeeded.test(generation.segment.id));
   }
 
   private void removeContent(long generationId) {
