@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.apache.hc.core5.http.HttpStatus;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
@@ -23,7 +24,14 @@ import org.slf4j.LoggerFactory;
  */
 final class ClipDownloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClipDownloads.class);
+
+  /** Further clips stay open only while players use them. */
   private static final int OPEN_CLIP_COUNT = 3;
+
+  private static final int MAX_OPEN_CLIP_COUNT = 8;
+
+  /** A request has read a complete playlist this long after it arrived, or after the completion. */
+  private static final long READ_TIMEOUT_NS = 1_000_000_000L;
 
   /** A player that waits for a clip repeats its blocking request at least every 6 s. */
   private static final long IDLE_TIMEOUT_NS = 10_000_000_000L;
@@ -141,8 +149,11 @@ final class ClipDownloads {
   synchronized Playlist openClip(ClipEntry clip) {
     Download download = downloads.remove(clip.name());
     if (download == null) {
-      if (downloads.size() == OPEN_CLIP_COUNT) {
-        closeDownload(downloads.values().iterator().next());
+      closeCompleteClips(OPEN_CLIP_COUNT - 1);
+      if (downloads.size() == MAX_OPEN_CLIP_COUNT) {
+        throw new HttpError(
+            HttpStatus.SC_SERVICE_UNAVAILABLE,
+            "players are using " + MAX_OPEN_CLIP_COUNT + " other clips");
       }
       client.requestClip(clip.name());
       download = new Download(clip);
@@ -150,6 +161,17 @@ final class ClipDownloads {
     download.requestedAtNs = clockNs.getAsLong();
     downloads.put(clip.name(), download);
     return download.playlist;
+  }
+
+  /** Closes the oldest clips that no request is using, until {@code remainingCount} are left. */
+  private void closeCompleteClips(int remainingCount) {
+    for (Download download : new ArrayList<>(downloads.values())) {
+      if (downloads.size() > remainingCount
+          && download.isComplete()
+          && clockNs.getAsLong() - download.requestedAtNs > READ_TIMEOUT_NS) {
+        closeDownload(download);
+      }
+    }
   }
 
   /**
@@ -181,6 +203,7 @@ final class ClipDownloads {
         markOutdatedRange(current.name());
       }
     }
+    closeCompleteClips(OPEN_CLIP_COUNT);
   }
 
   synchronized void closeAllClips() {
@@ -210,6 +233,7 @@ final class ClipDownloads {
       download.previous = null;
     }
     if (download.isComplete()) {
+      download.requestedAtNs = clockNs.getAsLong();
       download.playlist.markEnded();
       if (index + 1 < clip.getSegmentCount()) {
         client.cancelClip(clip.name());

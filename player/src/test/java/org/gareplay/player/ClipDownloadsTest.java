@@ -3,7 +3,9 @@ package org.gareplay.player;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SegmentId;
 import org.junit.jupiter.api.Test;
@@ -30,11 +32,23 @@ class ClipDownloadsTest {
   }
 
   @Test
-  void cancelsOldestOfFourDownloads() {
-    for (int sequence = 1; sequence <= 4; sequence++) {
-      downloads.openClip(publishClip(sequence));
+  void keepsClipsInUseAndClosesCompleteOnesBeyondThree() {
+    List<ClipEntry> clips = IntStream.rangeClosed(1, 8).mapToObj(this::publishClip).toList();
+    clips.forEach(downloads::openClip);
+
+    assertThatThrownBy(() -> downloads.openClip(publishClip(9)))
+        .hasMessage("players are using 8 other clips");
+    assertThat(client.cancelledClips).isEmpty();
+
+    for (ClipEntry clip : clips) {
+      downloads.addSegment(clip, 0, new byte[0]);
+      downloads.addSegment(clip, 1, new byte[0]);
     }
-    assertThat(client.cancelledClips).containsExactly("clip-1");
+    nowS = 2;
+    downloads.closeUnusedClips();
+    client.requestedClips.clear();
+    List.of(7, 6, 5, 4).forEach(index -> downloads.openClip(clips.get(index)));
+    assertThat(client.requestedClips).containsExactly("clip-5");
   }
 
   @Test
