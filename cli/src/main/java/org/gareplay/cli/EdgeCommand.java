@@ -27,7 +27,7 @@ final class EdgeCommand implements Callable<Integer> {
       names = "--data",
       paramLabel = "DIR",
       description =
-          "Directory for the receipt that reveals old disks of the origin (default: edge-N).")
+          "Directory for the match report's records, and the receipt that reveals old disks of the origin (default: edge-N).")
   private @Nullable Path dataDirectory;
 
   @Override

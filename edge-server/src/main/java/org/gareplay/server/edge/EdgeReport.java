@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param originConnected whether the origin's leader answered recently
  * @param clockSkewMs how far this machine's wall clock is ahead of the median origin replica's
  * @param sectorMbps the declared capacity of the edge's tower sector
- * @param diskProblem why the edge cannot store its receipts, or null if it can
+ * @param diskProblem why the edge cannot store its receipts or audience records, or null if it can
  */
 public record EdgeReport(
     long timeMs,

@@ -184,11 +184,16 @@ public final class EdgeServer implements AutoCloseable {
                   sectorMbps,
                   status,
                   window.measureActivity(getMonotonicMs(), status),
-                  receipts == null ? null : receipts.findProblem());
+                  findDiskProblem());
             },
             loop)
         .orTimeout(5, TimeUnit.SECONDS)
         .join();
+  }
+
+  private @Nullable String findDiskProblem() {
+    String receiptProblem = receipts == null ? null : receipts.findProblem();
+    return receiptProblem == null ? audience.findProblem() : receiptProblem;
   }
 
   /** Closes the phones' connections first, so that heads move to another edge at once. */

@@ -73,16 +73,25 @@ public final class ReportBuilder {
       coverage.addInterval(record.startMs(), record.endMs());
       addRecord(record);
     }
-    long firstMs = records.stream().mapToLong(AudienceRecord::startMs).min().orElse(0);
-    if (records.stream()
+    records.stream()
         .mapToLong(AudienceRecord::recordingSinceMs)
-        .anyMatch(sinceMs -> sinceMs > 0 && sinceMs < firstMs - BOUNDARY_TOLERANCE_MS)) {
-      missing.add(
-          "Edge %d has lost its records from before %s.".formatted(edgeId, formatTime(firstMs)));
-    }
+        .distinct()
+        .forEach(sinceMs -> addLostRecords(edgeId, coverage, sinceMs));
     int unreadableCount = texts.size() - records.size();
     if (unreadableCount > 0) {
       missing.add("Edge %d has unreadable records: %d.".formatted(edgeId, unreadableCount));
+    }
+  }
+
+  /** Notes a gap in which the edge was recording, whether or not the surviving records span it. */
+  private void addLostRecords(int edgeId, Intervals coverage, long recordingAtMs) {
+    for (Intervals.Interval gap : coverage.listGaps(0, Long.MAX_VALUE)) {
+      if (gap.startMs() + BOUNDARY_TOLERANCE_MS < recordingAtMs && recordingAtMs < gap.endMs()) {
+        String start = gap.startMs() == 0 ? "the start of the match" : formatTime(gap.startMs());
+        missing.add(
+            "Edge %d has lost its records from %s to %s."
+                .formatted(edgeId, start, formatTime(recordingAtMs)));
+      }
     }
   }
 
@@ -299,10 +308,20 @@ public final class ReportBuilder {
     coverageByEdgeId.forEach(
         (edgeId, coverage) ->
             coverage
-                .listGaps(startMs + BOUNDARY_TOLERANCE_MS, endMs - BOUNDARY_TOLERANCE_MS)
+                .listGaps(startMs + BOUNDARY_TOLERANCE_MS, findGapLimitMs(coverage))
                 .forEach(
                     gap -> gaps.add(createIncident(gap, "Edge " + edgeId + " has no record"))));
     return gaps;
+  }
+
+  /** The last viewers may have stayed during a gap that follows them, if the edge resumed later. */
+  private long findGapLimitMs(Intervals coverage) {
+    return coverage.listGaps(0, Long.MAX_VALUE).stream()
+        .filter(gap -> Math.abs(gap.startMs() - endMs) <= BOUNDARY_TOLERANCE_MS)
+        .mapToLong(Intervals.Interval::endMs)
+        .filter(gapEndMs -> gapEndMs < Long.MAX_VALUE)
+        .max()
+        .orElse(endMs - BOUNDARY_TOLERANCE_MS);
   }
 
   private List<Incident> listQualityIncidents(String stand, Map<Long, Viewing> minutes) {

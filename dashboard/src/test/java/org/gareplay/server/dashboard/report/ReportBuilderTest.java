@@ -205,7 +205,8 @@ class ReportBuilderTest {
     builder.addEdge(0, lines.toString(UTF_8));
 
     assertThat(builder.buildReport("00000000", List.of()).missing())
-        .containsExactly("Edge 0 has lost its records from before 2027-01-15T08:00:00Z.");
+        .containsExactly(
+            "Edge 0 has lost its records from the start of the match to 2027-01-15T07:59:40Z.");
   }
 
   @Test
@@ -231,6 +232,24 @@ class ReportBuilderTest {
     assertThat(report.total().peakViewers()).isEqualTo(16);
     assertThat(report.cameras()).extracting(Group::peakViewers).containsExactly(16.0);
     assertThat(report.stands()).extracting(Group::peakViewers).containsExactly(8.0, 8.0);
+  }
+
+  @Test
+  void namesAGapAfterTheLastStoredViewer() throws IOException {
+    ByteArrayOutputStream restarted = new ByteArrayOutputStream();
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      recorder.addSample(1, START_MS + 70_000, true, AudienceSample.NONE);
+      recorder.addEarlierRun(START_MS + 65_000);
+      recorder.addSample(1, START_MS + 71_000, true, AudienceSample.NONE);
+      store.copyRecords("00000000", restarted);
+    }
+    builder.addEdge(0, recordEdge(0, HEALTHY, second -> second <= 20) + restarted.toString(UTF_8));
+
+    assertThat(builder.buildReport("00000000", List.of()).missing())
+        .containsExactly(
+            "Edge 0 has lost its records from 2027-01-15T08:00:20Z to 2027-01-15T08:01:05Z.",
+            "Edge 0 has no record from 2027-01-15T08:00:20Z to 2027-01-15T08:01:10Z.");
   }
 
   private static String recordSample(AudienceSample sample) throws IOException {

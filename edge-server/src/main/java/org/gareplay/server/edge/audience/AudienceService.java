@@ -56,6 +56,11 @@ public final class AudienceService implements AutoCloseable {
     return wallClockUs / 1000 - feed.getWallClockSkewMs(nowUs, wallClockUs);
   }
 
+  /** Returns why the records cannot be stored, or null if they can. */
+  public @Nullable String findProblem() {
+    return store.findProblem();
+  }
+
   public void addRoutes(RoutesConfig routes, String monitorToken) {
     routes.get(
         "/audience",

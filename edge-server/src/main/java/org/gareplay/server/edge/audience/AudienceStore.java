@@ -43,7 +43,7 @@ public final class AudienceStore implements AutoCloseable {
 
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("audience", true));
-  private boolean failing;
+  private volatile @Nullable String problem;
 
   /** Without a {@code directory}, all records stay in memory. */
   public AudienceStore(@Nullable Path directory) {
@@ -69,6 +69,11 @@ public final class AudienceStore implements AutoCloseable {
 
   private synchronized Map<String, AudienceRecord> copyUnwrittenRecords() {
     return new LinkedHashMap<>(unwrittenByFileName);
+  }
+
+  /** Returns why the latest write failed, or null if it succeeded. */
+  @Nullable String findProblem() {
+    return problem;
   }
 
   /** Returns the start of each match's latest record, in UTC milliseconds. */
@@ -131,13 +136,14 @@ public final class AudienceStore implements AutoCloseable {
           unwrittenByFileName.remove(entry.getKey(), entry.getValue());
         }
       }
-      failing = false;
+      problem = null;
       written.complete(null);
     } catch (IOException e) {
-      if (!failing) {
-        logger.error("cannot store the match report's records in {}: {}", target, e.toString());
+      String description = "cannot store the match report's records in " + target + ": " + e;
+      if (problem == null) {
+        logger.error("{}", description);
       }
-      failing = true;
+      problem = description;
     }
   }
 

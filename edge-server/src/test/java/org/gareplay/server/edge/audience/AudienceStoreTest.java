@@ -48,9 +48,13 @@ class AudienceStoreTest {
       assertThat(readRecords(store)).hasSize(1);
       assertThat(readRecords(restarted)).isEmpty();
 
+      while (store.findProblem() == null) {
+        Thread.sleep(5);
+      }
       assertThat(failedWrite).isNotDone();
       Files.delete(obstacle);
       recorder.addSample(MATCH_ID, START_MS + 60_000, true, SAMPLE).toCompletableFuture().get();
+      assertThat(store.findProblem()).isNull();
       assertThat(readRecords(restarted)).hasSize(2).isEqualTo(readRecords(store));
     }
   }
