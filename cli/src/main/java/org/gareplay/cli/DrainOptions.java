@@ -49,7 +49,7 @@ final class DrainOptions {
         .forEach((reason, count) -> discards.add(count + " (" + reason + ")"));
     if (discardedFrameCount > 0) {
       problems.add(
-          "discarded frames: %d (a backup replaced them, or this host was too slow)"
+          "discarded frames: %d (a backup replaced them, an encoder failed, or this host was too slow)"
               .formatted(discardedFrameCount));
     }
     if (!discards.isEmpty()) {

@@ -35,6 +35,9 @@ import picocli.CommandLine.Spec;
 final class PublishCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PublishCommand.class);
 
+  /** The pictures that are still in the encoders after this time count as discarded. */
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+
   /** Covers the report of withheld segments and the spool's last fsync. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -140,9 +143,10 @@ final class PublishCommand implements Callable<Integer> {
     boolean last = false;
     CaptureChunk chunk;
     while (!last && (chunk = camera.readChunk()) != null) {
+      boolean flushing = stopping && camera.stopReceiving();
       if (chunk.isEndOfSegment()) {
         segmentCount++;
-        last = stopping || segmentCount == maxSegmentCount;
+        last = (stopping && !flushing) || segmentCount == maxSegmentCount;
       }
       publisher.setOnBackup(camera.isOnBackup());
       publisher.setSkippedMs(
@@ -157,8 +161,8 @@ final class PublishCommand implements Callable<Integer> {
   }
 
   /**
-   * Ends the feed with the open segment, and the process as if the input had ended. A short segment
-   * ends by itself; closing the camera ends a long one.
+   * Ends the feed, and the process as if the input had ended. The next chunk ends a live input or a
+   * short segment, so that the feed's last chunk is marked. This ends the others.
    */
   private void stopCapture(Camera camera) {
     if (finished.getCount() == 0) {
@@ -170,7 +174,9 @@ final class PublishCommand implements Callable<Integer> {
         .addKeyValue("drain_timeout_s", drain.getTimeout().toSeconds())
         .log("stopping once the spool is sent");
     try {
-      if (!captureEnded.await(2L * Packager.MAX_CHUNK_MS, TimeUnit.MILLISECONDS)) {
+      if (!captureEnded.await(2L * Packager.MAX_CHUNK_MS, TimeUnit.MILLISECONDS)
+          && !(camera.stopReceiving()
+              && captureEnded.await(FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
         camera.close();
       }
       Main.haltAfterCommand(drain.getTimeout().plus(CLOSE_TIMEOUT));

@@ -66,6 +66,16 @@ public interface Camera extends Closeable {
    */
   @Nullable CaptureChunk readChunk() throws IOException;
 
+  /**
+   * Stops receiving a live source, so that the chunks end after the pictures received so far. Any
+   * thread may call this, repeatedly.
+   *
+   * @return false, without an effect, if the camera plays a source at its own pace
+   */
+  default boolean stopReceiving() {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.FrameSource;
 import org.gareplay.media.MalformedMediaException;
@@ -38,6 +39,7 @@ final class EncoderLadder implements AutoCloseable {
   private final Map<Integer, Encoder> audioEncodersByKbps = new HashMap<>();
   private final List<FrameSource> audioByRendition = new ArrayList<>();
   private long pictureCount;
+  private final AtomicLong unreadCount = new AtomicLong();
   private int level;
   private int nextLevel;
 
@@ -95,6 +97,7 @@ final class EncoderLadder implements AutoCloseable {
       adaptLevel(chooser);
     }
     pictureCount++;
+    unreadCount.incrementAndGet();
   }
 
   /** Returns how many further pictures can carry the captions that are queued. */
@@ -130,8 +133,16 @@ final class EncoderLadder implements AutoCloseable {
       for (RenditionEncoder encoder : videoEncoders) {
         encoder.checkFailure();
       }
+    } else {
+      unreadCount.addAndGet(-Math.round(chunk.getDurationMs() * plan.framesPerSecond() / 1000.0));
     }
     return chunk;
+  }
+
+  /** Returns the written pictures that no chunk has returned. Any thread may call this. */
+  DiscardedVideo getUnreadVideo() {
+    long count = Math.max(0, unreadCount.get());
+    return new DiscardedVideo(count, count * 1_000_000 / plan.framesPerSecond());
   }
 
   @Override

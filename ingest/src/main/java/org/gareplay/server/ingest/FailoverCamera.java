@@ -63,6 +63,7 @@ public final class FailoverCamera implements Camera {
   private volatile @Nullable Camera backup;
   private volatile DiscardedVideo discardedVideo = DiscardedVideo.NONE;
   private volatile long closedBackupsSkippedMs;
+  private volatile boolean inputEnded;
   private boolean onBackup;
   private boolean closed;
   private boolean ended;
@@ -129,15 +130,17 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
-  public boolean hasEnded() {
+  public boolean hasEnded() throws IOException {
+    if (inputEnded) {
+      fillOutput();
+      return output.isEmpty();
+    }
     return returned != null && returned.last() && returned.source() == primary;
   }
 
   @Override
   public @Nullable CaptureChunk readChunk() throws IOException {
-    while (output.isEmpty() && !ended) {
-      takeDelivery();
-    }
+    fillOutput();
     Delivery next = output.poll();
     if (next != null) {
       returned = next;
@@ -151,11 +154,23 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
+  public synchronized boolean stopReceiving() {
+    inputEnded = inputEnded || (backup == null && primary.stopReceiving());
+    return inputEnded;
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
     deliveries.close();
     primary.close();
     closeBackup();
+  }
+
+  private void fillOutput() throws IOException {
+    while (output.isEmpty() && !ended) {
+      takeDelivery();
+    }
   }
 
   private void takeDelivery() throws IOException {
@@ -279,7 +294,7 @@ public final class FailoverCamera implements Camera {
 
   private synchronized void openBackup() throws IOException {
     resumedMs = 0;
-    if (!closed && backup == null) {
+    if (!closed && !inputEnded && backup == null) {
       LOGGER.warn("no video; opening the backup input");
       Camera camera = backupOpener.openCamera(primary.getFramesPerSecond());
       backup = camera;

@@ -74,6 +74,7 @@ public final class FfmpegCamera implements Camera {
   private int failedDownloadCount;
   private volatile boolean knownLive;
   private volatile boolean closed;
+  private volatile boolean inputEnded;
 
   /** A recording without a duration differs from a live stream only at its first end. */
   private volatile boolean knownFinite;
@@ -135,7 +136,7 @@ public final class FfmpegCamera implements Camera {
 
   @Override
   public boolean canResume() {
-    return repetition != Repetition.NEVER || !isFinite();
+    return !inputEnded && (repetition != Repetition.NEVER || !isFinite());
   }
 
   @Override
@@ -143,7 +144,7 @@ public final class FfmpegCamera implements Camera {
     // A look at the next chunk would delay a source that runs in real time.
     Decoder decoder = pipeline.getDecoder();
     return !canResume()
-        && (!input.live() || decoder.isFinite() || decoder.hasEnded())
+        && (inputEnded || !input.live() || decoder.isFinite() || decoder.hasEnded())
         && pipeline.peekChunk() == null;
   }
 
@@ -191,6 +192,9 @@ public final class FfmpegCamera implements Camera {
           timing = dateChunk(chunk, first);
           return chunk;
         }
+        if (inputEnded) {
+          return null;
+        }
         if (isFinite()) {
           checkDownload(decoder);
           knownFinite = decoder.isComplete();
@@ -202,6 +206,9 @@ public final class FfmpegCamera implements Camera {
         problem = input.name() + " has ended";
       } catch (InvalidVideoException | EncoderFailedException e) {
         problem = String.valueOf(e.getMessage());
+        if (e instanceof EncoderFailedException && !closed) {
+          discardUnreadVideo();
+        }
         everOpened |= pipeline.getDecoder().isOpened();
         if (problem.equals(input.name() + Decoder.SEVERAL_VARIANTS)) {
           if (!reopenInput(selectVariant())) {
@@ -225,10 +232,27 @@ public final class FfmpegCamera implements Camera {
   }
 
   @Override
+  public synchronized boolean stopReceiving() {
+    if (!inputEnded && !isFinite() && !isBuffered()) {
+      inputEnded = true;
+      closeListener();
+      pipeline.endInput();
+    }
+    return inputEnded;
+  }
+
+  @Override
   public synchronized void close() {
+    if (inputEnded && !closed) {
+      discardUnreadVideo();
+    }
     closed = true;
     closeListener();
     pipeline.close();
+  }
+
+  private synchronized void discardUnreadVideo() {
+    discardedVideo = discardedVideo.addVideo(pipeline.getUnreadVideo());
   }
 
   private void closeListener() {
@@ -363,7 +387,7 @@ public final class FfmpegCamera implements Camera {
     pipeline.close();
     Pacer.sleepUntil(openedNs + MIN_RETRY_INTERVAL.toNanos());
     synchronized (this) {
-      if (closed) {
+      if (closed || inputEnded) {
         return false;
       }
       lostUs += pipeline.getLostUs();

@@ -78,6 +78,7 @@ final class Pipeline implements AutoCloseable {
       new AtomicReference<>(DiscardedVideo.NONE);
   private volatile int outputFramesPerSecond;
   private volatile boolean closed;
+  private volatile boolean inputEnded;
   private volatile boolean repeatingPicture;
   private @Nullable CaptureChunk nextChunk;
 
@@ -143,6 +144,18 @@ final class Pipeline implements AutoCloseable {
     return discardedVideo.get();
   }
 
+  /** Returns the pictures that are in the encoders. */
+  DiscardedVideo getUnreadVideo() {
+    EncoderLadder encoders = ladder.getNow(null);
+    return encoders == null ? DiscardedVideo.NONE : encoders.getUnreadVideo();
+  }
+
+  /** Ends the input after the decoded pictures. */
+  void endInput() {
+    inputEnded = true;
+    decoder.close();
+  }
+
   /** Returns whether the input has ended after one picture, which the output repeats. */
   boolean isRepeatingPicture() {
     return repeatingPicture;
@@ -169,7 +182,7 @@ final class Pipeline implements AutoCloseable {
     nextChunk = null;
     if (chunk == null) {
       IOException cause = failure.join();
-      if (cause != null && !closed) {
+      if (cause != null && !closed && !inputEnded) {
         throw cause;
       }
     }
