@@ -10,10 +10,13 @@ import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
 
-/** Sums an edge's samples into one {@link AudienceRecord} per minute. */
+/** Sums an edge's samples into {@link AudienceRecord}s, normally one per minute. */
 public final class AudienceRecorder {
   /** A longer time between two samples remains a gap between two records. */
   private static final long MAX_SAMPLE_INTERVAL_MS = 5000;
+
+  /** A record is rewritten with each sample, so one with this many single reports is complete. */
+  private static final int MAX_REPORT_COUNT = 4096;
 
   private final AudienceStore store;
   private @Nullable AudienceRecord current;
@@ -61,7 +64,10 @@ public final class AudienceRecorder {
             sample.presence(),
             recordingSinceMs);
     Runnable compaction = () -> {};
-    if (previous != null && previous.computeMinuteMs() == record.computeMinuteMs()) {
+    if (previous != null
+        && previous.computeMinuteMs() == record.computeMinuteMs()
+        && previous.unsettledReportIds().size() + previous.repeatedReports().size()
+            < MAX_REPORT_COUNT) {
       record = previous.appendRecord(record);
     } else {
       if (current != null && match.equals(currentMatch)) {

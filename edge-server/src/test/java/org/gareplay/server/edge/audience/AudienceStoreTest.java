@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.gareplay.protocol.edge.AudienceSample;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +83,25 @@ class AudienceStoreTest {
       assertThat(readRecords(store))
           .extracting(AudienceRecord::unsettledReportIds)
           .containsExactly(List.of(58L, 59L), List.of(60L, 61L, -61L));
+    }
+  }
+
+  @Test
+  void recordWithManyIdsIsNotExtended() throws IOException {
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      List<Long> ids = LongStream.range(0, 5000).boxed().toList();
+      recorder.addSample(
+          MATCH_ID,
+          START_MS,
+          true,
+          new AudienceSample(
+              Map.of(), List.of(), List.of(), Map.of(), List.of(), 0, ids, Map.of()));
+      recorder.addSample(MATCH_ID, START_MS + 1000, true, SAMPLE);
+
+      assertThat(readRecords(store))
+          .extracting(record -> record.unsettledReportIds().size())
+          .containsExactly(5000, 0);
     }
   }
 
