@@ -32,6 +32,7 @@ final class ReportPage {
         aside h2 { margin-top: .5rem; }
         svg { width: 100%; height: 10rem; fill: #2a6fc9; border-bottom: 1px solid #8792a2; }
         table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
+        @media (max-width: 40rem) { table { display: block; overflow-x: auto; } td:first-child { min-width: 6rem; } }
         th, td { border-bottom: 1px solid #dde3ea; padding: .3rem .5rem; text-align: right; }
         th:first-child, td:first-child { text-align: left; overflow-wrap: anywhere; }
       </style>
@@ -104,7 +105,14 @@ final class ReportPage {
         + (index + 1)
         + " 100'>"
         + bars
-        + "</svg>";
+        + "</svg>"
+        + formatElement(
+            "p",
+            "From %s to %s UTC. The full height is the peak of %s viewers."
+                .formatted(
+                    formatTime(minutes.get(0).minute()),
+                    formatTime(minutes.get(minutes.size() - 1).minute()),
+                    formatNumber("%,.1f", report.total().peakViewers())));
   }
 
   private static String formatTable(String heading, String viewersHeading, Stream<String> rows) {
@@ -127,10 +135,16 @@ final class ReportPage {
     return replays.stream()
         .map(
             replay ->
-                formatCells("td", replay.title(), formatNumber("%,.0f", (double) replay.plays())))
+                formatCells(
+                    "td",
+                    replay.title(),
+                    replay.name(),
+                    formatNumber("%,.0f", (double) replay.plays())))
         .collect(
             Collectors.joining(
-                "\n", "<h2>Replays</h2><table>" + formatCells("th", "", "Plays"), "</table>"));
+                "\n",
+                "<h2>Replays</h2><table>" + formatCells("th", "", "Name", "Plays"),
+                "</table>"));
   }
 
   private static String formatGroup(MatchReport.Group group) {

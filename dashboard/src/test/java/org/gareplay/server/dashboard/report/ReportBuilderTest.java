@@ -90,7 +90,8 @@ class ReportBuilderTest {
     MatchReport report = builder.buildReport("00000000", List.of());
 
     assertThat(new String(ReportFormat.HTML.formatReport(report), UTF_8))
-        .contains("&lt;script&gt;", "-Süd &amp; &lt;b&gt;")
+        .contains(
+            "&lt;script&gt;", "-Süd &amp; &lt;b&gt;", "The full height is the peak of 2.0 viewers.")
         .doesNotContain("<script", "<b>");
     assertThat(new String(ReportFormat.CSV.formatReport(report), UTF_8))
         .contains("\"main\",\"'=1+1;'@A1 <script>\",\"'-Süd & <b>\",2.0,2.0,0.75,1.0,");
@@ -186,7 +187,7 @@ class ReportBuilderTest {
     assertThat(new String(ReportFormat.CSV.formatReport(report), UTF_8))
         .contains("\r\n,,,,,,,,,,,\"goal\",\"'=<b>\",10,\r\n");
     assertThat(new String(ReportFormat.HTML.formatReport(report), UTF_8))
-        .contains("<td>=&lt;b&gt;</td><td>10</td>");
+        .contains("<td>=&lt;b&gt;</td><td>goal</td><td>10</td>");
   }
 
   @Test
