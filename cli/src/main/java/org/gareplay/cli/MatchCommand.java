@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
     })
 final class MatchCommand {
   private static final DateTimeFormatter SUFFIX_FORMAT =
-      DateTimeFormatter.ofPattern("'.until-'yyyyMMdd'T'HHmmss'Z'");
+      DateTimeFormatter.ofPattern("'" + DirectoryRotation.NAME_INFIX + "'yyyyMMdd'T'HHmmss'Z'");
 
   /** What the commands that read a match share. */
   static final class BackupOptions {
@@ -85,7 +85,7 @@ final class MatchCommand {
     spec.commandLine()
         .getErr()
         .println(
-            "The backup cannot know what followed it. Repeat later 'stream stop' commands and, unless 'match new' has retired the rest of the match in this directory, later 'ticket revoke' (by token), 'operator remove', 'rotate-key' and 'clip withdraw' commands.");
+            "The backup cannot know what followed it: repeat later 'rotate-key' and 'stream stop' commands. Repeat later 'ticket revoke' (by token), 'operator remove' and 'clip withdraw' commands too, unless the restored match shows them.");
   }
 
   @Command(

@@ -121,7 +121,7 @@ final class TicketCommand {
       case TicketRoutes.INVALID ->
           field.equals("tokens")
               ? "is not a ticket of this match"
-              : "is not a seat with a ticket that the origin knows (season tickets need keys/seats on its hosts)";
+              : "is not a seat with a ticket that the origin knows (each stated part must be in the list that issued it, and season tickets need keys/seats on its hosts)";
       default -> null;
     };
   }

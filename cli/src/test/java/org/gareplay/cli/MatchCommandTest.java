@@ -75,16 +75,43 @@ class MatchCommandTest {
       assertThat(deployment.runCommand("ticket", "status").output())
           .contains("\"revocation_count\":2");
       assertThat(List.of("foul", "goal"))
-          .map(
-              name ->
-                  server
-                      .getReplica()
-                      .<Clip>queryMatch(match -> match.getCatalogue().getClip(name))
-                      .state())
+          .map(name -> getClipState(server, name))
           .containsExactly(Clip.State.WITHDRAWN, Clip.State.PUBLISHED);
     }
     assertThat(CarriedAccess.collectRestrictions(new ReadOnlyDisk(data)).seasonPhoneIds())
         .isEmpty();
+  }
+
+  @Test
+  void shouldNotWithdrawAClipThatOnlySharesItsNameWithOneOfAnotherRestore() throws Exception {
+    TestDeployment deployment = new TestDeployment(directory);
+    Path data = directory.resolve("data");
+    String keys = "--keys=" + directory.resolve("keys");
+    try (OriginServer unused = deployment.startOrigin(data)) {
+      deployment.runCommand("publish", "--built-in", "--segment-ms=200", "--segments=2");
+    }
+    runPlainCommand("match", "backup", keys, "--data=" + data, directory + "/first");
+    try (OriginServer unused = deployment.startOrigin(data)) {
+      deployment.runCommand("clip", "cut", "--first=0", "--last=1", "--name=goal");
+      deployment.runCommand("clip", "withdraw", "goal");
+    }
+    Files.move(data, directory.resolve("data.until-1"));
+    runPlainCommand("match", "restore", keys, "--data=" + data, directory + "/first");
+    try (OriginServer unused = deployment.startOrigin(data)) {
+      deployment.runCommand("clip", "cut", "--first=0", "--last=1", "--name=goal");
+    }
+    runPlainCommand("match", "backup", keys, "--data=" + data, directory + "/second");
+    Files.move(data, directory.resolve("data.until-2"));
+
+    runPlainCommand("match", "restore", keys, "--data=" + data, directory + "/second");
+
+    try (OriginServer server = deployment.startOrigin(data)) {
+      assertThat(getClipState(server, "goal")).isEqualTo(Clip.State.PUBLISHED);
+    }
+  }
+
+  private static Clip.State getClipState(OriginServer server, String name) {
+    return server.getReplica().queryMatch(match -> match.getCatalogue().getClip(name).state());
   }
 
   @Test

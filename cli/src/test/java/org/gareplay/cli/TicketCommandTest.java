@@ -129,6 +129,7 @@ class TicketCommandTest {
             "--stand=North --seat=7",
             "--stand=North --block=0 --seat=1",
             "--block=0 --row=AA --seat=1",
+            "--block=0 --seat=0",
             "--block=0 --seat=3")) {
       TestDeployment.Result result = revokeSeat(options);
       assertThat(result.exitCode()).as(options).isEqualTo(2);
@@ -146,7 +147,8 @@ class TicketCommandTest {
         .isZero();
     assertThat(getStatusCode(tokens.get(2))).isEqualTo(401);
     assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
-    assertThat(revokeSeat("--block=0 --seat=0").exitCode()).isZero();
+    assertThat(revokeSeat("--seats=" + writeFile("venue_block,venue_seat\n0,0\n")).exitCode())
+        .isZero();
     assertThat(getStatusCode(tokens.get(0))).isEqualTo(401);
   }
 

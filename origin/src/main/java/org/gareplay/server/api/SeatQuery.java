@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Seat;
 import org.gareplay.server.origin.entry.IssuedSeat;
 import org.gareplay.server.origin.entry.SeatName;
@@ -23,7 +22,6 @@ public record SeatQuery(SeatName name, @Nullable Seat numberedSeat, boolean isPl
   public record Lookup(
       List<IssuedSeat> namedSeats,
       List<IssuedSeat> numberedSeats,
-      boolean isPrinted,
       boolean isPrintedBlock,
       boolean isSectionWithOtherBlock) {}
 
@@ -43,7 +41,6 @@ public record SeatQuery(SeatName name, @Nullable Seat numberedSeat, boolean isPl
     return new Lookup(
         isPlanned ? List.of() : index.listSeats(label, name.row(), name.seat()),
         numberedSeat == null ? List.of() : index.listNames(numberedSeat),
-        index.isPrinted(label),
         index.isPrintedBlock(label),
         index.isSectionWithOtherBlock(label));
   }
@@ -55,11 +52,11 @@ public record SeatQuery(SeatName name, @Nullable Seat numberedSeat, boolean isPl
     if (isPlanned) {
       return selectSeats(numbered, name::agreesWith);
     }
-    if (lookups.stream().noneMatch(Lookup::isPrinted)) {
-      // Tickets without a known section or block may print these numbers under another heading.
-      return selectSeats(
-          numbered,
-          issued -> statesOnlyNumbers() && !(issued.section() + issued.block()).isEmpty());
+    // A shared label may be the section of a list whose block was the index.
+    Result indexed =
+        selectSeats(numbered, issued -> issued.hasSharedLabel() && agreesInSeat(issued));
+    if (!name.section().isEmpty() && indexed.isUnique()) {
+      return indexed;
     }
     List<IssuedSeat> named =
         lookups.stream().flatMap(lookup -> lookup.namedSeats.stream()).toList();
@@ -73,7 +70,9 @@ public record SeatQuery(SeatName name, @Nullable Seat numberedSeat, boolean isPl
             && !name.block().isEmpty()
             && lookups.stream().anyMatch(Lookup::isSectionWithOtherBlock)
             && (numberedSeat != null || lookups.stream().anyMatch(Lookup::isPrintedBlock));
-    return mayBeBlockOrSection ? new Result(partial.seats, !partial.seats.isEmpty()) : partial;
+    return mayBeBlockOrSection || !partial.seats.containsAll(indexed.seats)
+        ? new Result(partial.seats, !partial.seats.isEmpty())
+        : partial;
   }
 
   private static Result selectSeats(List<IssuedSeat> candidates, Predicate<SeatName> filter) {
@@ -85,15 +84,18 @@ public record SeatQuery(SeatName name, @Nullable Seat numberedSeat, boolean isPl
     return new Result(seats, seats.size() > 1);
   }
 
-  private boolean statesOnlyNumbers() {
-    return Stream.of(name.stand(), name.tier(), name.section()).allMatch(String::isEmpty);
+  /** Compares every part but the block. */
+  private boolean agreesInSeat(SeatName issued) {
+    return matchesPart(name.stand(), issued.stand())
+        && matchesPart(name.tier(), issued.tier())
+        && matchesPart(name.section(), issued.section())
+        && name.row().equals(issued.row())
+        && name.seat().equals(issued.seat());
   }
 
   /** Without a section, the request's block may be the ticket's section. */
   private boolean isAbbreviationOf(SeatName issued) {
-    return matchesPart(name.stand(), issued.stand())
-        && matchesPart(name.tier(), issued.tier())
-        && matchesPart(name.section(), issued.section())
+    return agreesInSeat(issued)
         && (matchesPart(name.block(), issued.block())
             || (name.section().isEmpty() && name.block().equals(issued.section())));
   }

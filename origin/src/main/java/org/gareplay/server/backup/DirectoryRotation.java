@@ -25,6 +25,9 @@ import org.gareplay.server.transport.ResourceStack;
 
 /** Makes room for a new match: renames data directories and spools, and leaves fresh ones. */
 public final class DirectoryRotation {
+  /** Precedes the time in the name of a retired directory. */
+  public static final String NAME_INFIX = ".until-";
+
   /** Which revocations of season tickets the next match gets. */
   public enum Revocations {
     /** Refuses a directory in which damage may hide one. */

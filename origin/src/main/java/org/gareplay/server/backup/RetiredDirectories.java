@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.LaterRestrictions;
 import org.gareplay.server.origin.entry.MatchEntry;
@@ -16,6 +18,8 @@ import org.gareplay.server.storage.ReadOnlyDisk;
 
 /** Reads what {@code match new} has moved out of a data directory. */
 final class RetiredDirectories {
+  private record ClipIdentity(String name, long createdAtMs) {}
+
   private RetiredDirectories() {}
 
   /** Returns what {@code backup} lacks of the restrictions in this host's copies of its match. */
@@ -23,40 +27,53 @@ final class RetiredDirectories {
       throws IOException {
     ReadOnlyDisk backupDisk = new ReadOnlyDisk(backup);
     long dataSetId = StoredLog.readDataSetId(backupDisk);
+    List<ReadOnlyDisk> copies =
+        listDirectories(dataDirectory).stream()
+            .map(ReadOnlyDisk::new)
+            .filter(disk -> dataSetId != 0 && StoredLog.readDataSetId(disk) == dataSetId)
+            .toList();
     LaterRestrictions later = new LaterRestrictions();
-    for (Path retired : listDirectories(dataDirectory)) {
-      ReadOnlyDisk disk = new ReadOnlyDisk(retired);
-      if (dataSetId != 0 && StoredLog.readDataSetId(disk) == dataSetId) {
-        StoredLog.visitPayloads(disk, payload -> later.addChange(MatchEntry.parseChange(payload)));
-      }
+    if (copies.isEmpty()) {
+      return later;
     }
-    if (!later.isEmpty()) {
-      Set<String> storedClipNames = new HashSet<>();
-      StoredLog.visitPayloads(
-          backupDisk,
-          payload -> {
-            Change change = MatchEntry.parseChange(payload);
-            later.removeChange(change);
-            if (change.clip() != null) {
-              storedClipNames.add(change.clip().name());
+    Set<ClipIdentity> storedClips = new HashSet<>();
+    visitChanges(backupDisk, change -> identifyClip(change).ifPresent(storedClips::add));
+    for (ReadOnlyDisk copy : copies) {
+      // After a restore, a name can belong to another clip than in the retired history.
+      Set<String> sharedNames = new HashSet<>();
+      visitChanges(
+          copy,
+          change -> {
+            identifyClip(change)
+                .filter(storedClips::contains)
+                .ifPresent(identity -> sharedNames.add(identity.name()));
+            if (change.clip() == null || sharedNames.contains(change.clip().name())) {
+              later.addChange(change);
             }
           });
-      // The restored match may give the name of a later clip to another one.
-      later.clipNames().retainAll(storedClipNames);
     }
+    visitChanges(backupDisk, later::removeChange);
     return later;
   }
 
+  private static void visitChanges(ReadOnlyDisk disk, Consumer<Change> visitor) {
+    StoredLog.visitPayloads(disk, payload -> visitor.accept(MatchEntry.parseChange(payload)));
+  }
+
+  private static Optional<ClipIdentity> identifyClip(Change change) {
+    return Optional.ofNullable(change.clip())
+        .map(clip -> new ClipIdentity(clip.name(), clip.createdAtMs()));
+  }
+
+  /** Those beside {@code dataDirectory} include other replicas', which may have stopped later. */
   private static List<Path> listDirectories(Path dataDirectory) throws IOException {
     Path directory = Directories.resolveLinks(dataDirectory);
     List<Path> retired = new ArrayList<>();
-    for (Path prefix :
-        List.of(Path.of(directory + "."), MountedDirectory.getArchive(directory, "."))) {
-      Path parent = prefix.resolveSibling("");
+    for (Path parent : List.of(directory.resolveSibling(""), directory)) {
       if (Files.isDirectory(parent) && Files.isReadable(parent)) {
         Directories.listEntries(parent).stream()
-            .filter(entry -> entry.toString().startsWith(prefix.toString()))
-            .filter(entry -> Files.isRegularFile(entry.resolve(StoredLog.FILE_NAME)))
+            .filter(entry -> entry.getFileName().toString().contains(DirectoryRotation.NAME_INFIX))
+            .filter(entry -> Files.isReadable(entry.resolve(StoredLog.FILE_NAME)))
             .forEach(retired::add);
       }
     }

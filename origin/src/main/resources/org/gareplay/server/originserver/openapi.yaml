@@ -810,7 +810,7 @@ components:
           stand: {oneOf: [{type: integer}, {type: string}]}
           tier: {oneOf: [{type: integer}, {type: string}]}
           section: {oneOf: [{type: integer}, {type: string}]}
-          block: {oneOf: [{type: integer}, {type: string}], description: "An index into the venue file's blocks; to revoke, also a printed block or, without `section`, a section."}
+          block: {oneOf: [{type: integer}, {type: string}], description: "Without `venue_block`, an index into the venue file's blocks. To revoke, the block of the issuing list or, without `section`, its section."}
           row: {oneOf: [{type: integer}, {type: string}], description: "0 to 199, one or two letters, or three equal ones."}
           seat: {oneOf: [{type: integer}, {type: string}], description: 0 to 999.}
           venue_block: {oneOf: [{type: integer}, {type: string}], description: The block index that plan assigned.}

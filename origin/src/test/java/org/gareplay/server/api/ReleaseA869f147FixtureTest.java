@@ -15,10 +15,12 @@ import org.junit.jupiter.api.Test;
 
 /** This release adds uploads in pieces, moments, accounts, seats and withheld video. */
 class ReleaseA869f147FixtureTest extends EncryptedReleaseFixtureSuite {
+  private static final String PUBLISHED_UPLOAD = "upload-9fcbe14f85";
+
   private record StoredUpload(String name, String ticket) {}
 
   ReleaseA869f147FixtureTest() {
-    super("a869f147", "upload-9fcbe14f85", "tickets.csv", "expected/match-tickets.csv");
+    super("a869f147", PUBLISHED_UPLOAD, "tickets.csv", "expected/match-tickets.csv");
   }
 
   @Test
@@ -87,6 +89,31 @@ class ReleaseA869f147FixtureTest extends EncryptedReleaseFixtureSuite {
       assertThat(Files.readAllLines(directory.resolve("later/section-tickets.csv")).subList(1, 4))
           .map(line -> getStatusCode(origins, line.substring(line.lastIndexOf(',') + 1)))
           .containsExactly(200, 401, 200);
+    }
+  }
+
+  @Test
+  void shouldRepeatTheDeletionOfAnUploadThatFollowedTheBackup() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      origins.requestAsOperator(0, "DELETE uploads/" + PUBLISHED_UPLOAD);
+    }
+    Files.move(directory.resolve("origin-0"), directory.resolve("origin-0.until-1"));
+    fixture.restoreBackup(
+        Json.MAPPER
+            .readTree(directory.resolve("backup/backup.json").toFile())
+            .path("segment_count")
+            .asInt());
+
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      assertThat(
+              origins
+                  .servers[0]
+                  .getReplica()
+                  .<Boolean>queryMatch(
+                      match ->
+                          match.isSaved(
+                              match.getCatalogue().getClip(PUBLISHED_UPLOAD).firstSegment())))
+          .isFalse();
     }
   }
 

@@ -46,7 +46,7 @@ public record IssuedSeat(Seat seat, SeatName name) {
 
   /**
    * Reads the format that has one label for the section or else the block. The label counts as
-   * both, unless the row and the seat show that the list's block was the index.
+   * both, unless the seat has a row, which shows that the list's block was the index.
    */
   public static IssuedSeat readWithSharedLabel(WireReader in) {
     Seat seat = readNumbers(in);
@@ -55,11 +55,7 @@ public record IssuedSeat(Seat seat, SeatName name) {
     String label = readPart(in);
     String row = readPart(in);
     String number = readPart(in);
-    boolean isNumbered =
-        !label.isEmpty()
-            && number.equals(String.valueOf(seat.number()))
-            && row.equalsIgnoreCase(seat.row() == 0 ? "" : seat.formatRow());
-    String block = isNumbered ? String.valueOf(seat.block()).intern() : label;
+    String block = seat.row() == 0 ? label : String.valueOf(seat.block()).intern();
     return new IssuedSeat(seat, new SeatName(stand, tier, label, block, row, number));
   }
 

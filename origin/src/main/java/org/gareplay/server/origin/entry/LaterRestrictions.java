@@ -14,18 +14,19 @@ import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
 
 /**
- * The revocations and withdrawals that followed a backup, and that its restored match must repeat
- * before it serves anything. Both collections are mutable.
+ * The revocations, withdrawals and deletions that followed a backup, and that its restored match
+ * must repeat before it serves anything. The collections are mutable.
  *
  * @param serialsByPhoneId the first serial of each ticket that is not revoked
  */
-public record LaterRestrictions(Map<Integer, Integer> serialsByPhoneId, Set<String> clipNames) {
+public record LaterRestrictions(
+    Map<Integer, Integer> serialsByPhoneId, Set<String> clipNames, Set<String> deletedUploadNames) {
   public static final String FILE_NAME = "later-restrictions";
 
   private static final int FORMAT_VERSION = 1;
 
   public LaterRestrictions() {
-    this(new TreeMap<>(), new TreeSet<>());
+    this(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
   }
 
   public static LaterRestrictions readFile(Disk disk) {
@@ -43,7 +44,8 @@ public record LaterRestrictions(Map<Integer, Integer> serialsByPhoneId, Set<Stri
       restrictions.serialsByPhoneId.put(in.readInt32(), in.readUint8());
     }
     while (in.getRemaining() > 0) {
-      restrictions.clipNames.add(in.readString());
+      (in.readBoolean() ? restrictions.deletedUploadNames : restrictions.clipNames)
+          .add(in.readString());
     }
     return restrictions;
   }
@@ -54,17 +56,18 @@ public record LaterRestrictions(Map<Integer, Integer> serialsByPhoneId, Set<Stri
       WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION);
       out.writeInt32(serialsByPhoneId.size());
       serialsByPhoneId.forEach((phoneId, serial) -> out.writeInt32(phoneId).writeInt8(serial));
-      clipNames.forEach(out::writeString);
+      clipNames.forEach(name -> out.writeBoolean(false).writeString(name));
+      deletedUploadNames.forEach(name -> out.writeBoolean(true).writeString(name));
       DirectoryMarkers.writeFile(
           directory.resolve(FILE_NAME), Frames.encodeFrame(out.toByteArray()));
     }
   }
 
   public boolean isEmpty() {
-    return serialsByPhoneId.isEmpty() && clipNames.isEmpty();
+    return serialsByPhoneId.isEmpty() && clipNames.isEmpty() && deletedUploadNames.isEmpty();
   }
 
-  /** Adds what {@code change} revokes or withdraws. */
+  /** Adds what {@code change} revokes, withdraws or deletes. */
   public void addChange(Change change) {
     if (change.access() != null) {
       change
@@ -74,6 +77,9 @@ public record LaterRestrictions(Map<Integer, Integer> serialsByPhoneId, Set<Stri
     }
     if (change.clip() != null && change.clip().state() == Clip.State.WITHDRAWN) {
       clipNames.add(change.clip().name());
+      if (change.recording() instanceof UploadChange.Delete) {
+        deletedUploadNames.add(change.clip().name());
+      }
     }
   }
 
@@ -88,5 +94,6 @@ public record LaterRestrictions(Map<Integer, Integer> serialsByPhoneId, Set<Stri
         (phoneId, serial) ->
             serialsByPhoneId.computeIfPresent(phoneId, (unused, due) -> due > serial ? due : null));
     clipNames.removeAll(applied.clipNames);
+    deletedUploadNames.removeAll(applied.deletedUploadNames);
   }
 }

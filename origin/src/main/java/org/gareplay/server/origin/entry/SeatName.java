@@ -55,10 +55,12 @@ public record SeatName(
   }
 
   /** An equal section and block may be only one: see {@link IssuedSeat#readWithSharedLabel}. */
+  public boolean hasSharedLabel() {
+    return !block.isEmpty() && block.equals(section);
+  }
+
   private boolean sharesLabelWith(SeatName other) {
-    return !block.isEmpty()
-        && block.equals(section)
-        && (block.equals(other.section) || block.equals(other.block));
+    return hasSharedLabel() && (block.equals(other.section) || block.equals(other.block));
   }
 
   private static boolean agreesInPart(String first, String second) {

@@ -3,6 +3,7 @@ package org.gareplay.server.origin.service;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gareplay.protocol.access.Revocation;
+import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.LaterRestrictions;
@@ -50,6 +51,11 @@ public final class CarriedAccessService {
       submitCommand(
           new Command.RepeatRevocations(revocations),
           () -> revocations.forEach(next -> later.serialsByPhoneId().remove(next.phoneId())));
+    } else if (!later.deletedUploadNames().isEmpty()) {
+      String name = later.deletedUploadNames().iterator().next();
+      submitCommand(
+          new Command.DeleteUpload(name, Clip.OPERATOR),
+          () -> later.deletedUploadNames().remove(name));
     } else if (!later.clipNames().isEmpty()) {
       String name = later.clipNames().iterator().next();
       submitCommand(new Command.ModerateClip(name, false), () -> later.clipNames().remove(name));
@@ -62,8 +68,8 @@ public final class CarriedAccessService {
     return revocations.limit(Command.RevokeTickets.MAX_COUNT).toList();
   }
 
-  /** Runs {@code onRefusal} if a repetition cannot succeed. */
-  private void submitCommand(Command command, Runnable onRefusal) {
+  /** Runs {@code onEnd} once the command is in force, or a repetition cannot succeed. */
+  private void submitCommand(Command command, Runnable onEnd) {
     commands.submitCommand(
         command,
         result -> {
@@ -73,7 +79,9 @@ public final class CarriedAccessService {
                 "Cannot repeat an earlier {}: {}",
                 command.getClass().getSimpleName(),
                 result.message());
-            onRefusal.run();
+          }
+          if (result.isOk() || result.status() == CommandResult.Status.CONFLICT) {
+            onEnd.run();
           }
         });
   }

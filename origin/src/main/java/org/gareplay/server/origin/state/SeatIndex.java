@@ -19,7 +19,6 @@ public final class SeatIndex {
   private final Map<Integer, List<IssuedSeat>> seatsByPhoneId = new HashMap<>();
 
   private final Map<Key, List<IssuedSeat>> seatsByKey = new HashMap<>();
-  private final Set<String> printedLabels = new HashSet<>();
   private final Set<String> printedBlocks = new HashSet<>();
   private final Set<String> sectionsWithOtherBlock = new HashSet<>();
 
@@ -43,7 +42,6 @@ public final class SeatIndex {
           .computeIfAbsent(new Key(label, name.row(), name.seat()), unused -> new ArrayList<>(1))
           .add(issued);
     }
-    printedLabels.addAll(labels);
     printedBlocks.add(name.block());
     if (!name.block().isEmpty() && !name.block().equals(name.section())) {
       sectionsWithOtherBlock.add(name.section());
@@ -65,11 +63,6 @@ public final class SeatIndex {
   /** Returns the seats with {@code label} as their section or block, or all if it is empty. */
   public List<IssuedSeat> listSeats(String label, String row, String seat) {
     return List.copyOf(seatsByKey.getOrDefault(new Key(label, row, seat), List.of()));
-  }
-
-  /** Returns whether a ticket has {@code label} as its section or block. */
-  public boolean isPrinted(String label) {
-    return printedLabels.contains(label);
   }
 
   public boolean isPrintedBlock(String label) {
