@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -141,7 +142,7 @@ final class Pipeline implements AutoCloseable {
 
   /** Returns the pictures that were skipped because this host was too slow. */
   DiscardedVideo getDiscardedVideo() {
-    return discardedVideo.get();
+    return Objects.requireNonNull(discardedVideo.get());
   }
 
   /** Returns the pictures that are in the encoders. */

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.gareplay.media.CaptureChunk;
@@ -105,7 +104,7 @@ class FailoverCameraTest {
       for (CaptureChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
         if (chunk.getDurationMs() > 0) {
           endsMs.add(camera.getTiming().endNs() / 1_000_000);
-          assertThat(camera.getTiming().discontinuity() != null).isEqualTo(chunk == main.get(20));
+          assertThat(camera.getTiming().discontinuity() != null).isEqualTo(endsMs.size() == 3);
         }
       }
       assertThat(endsMs).containsExactly(3800L, 4000L, 4200L);
@@ -116,12 +115,7 @@ class FailoverCameraTest {
   @Test
   @ExpectedToFail("a slate that precedes the primary's first video cannot know its frame rate")
   void playsASlateAtTheRateOfAPrimaryThatHasNotConnectedYet() throws IOException {
-    Path slate =
-        TestVideos.createVideo(
-            directory.resolve("slate.png"), "-f lavfi -i color=white:s=160x90 -frames:v 1");
-    FailoverCamera.BackupOpener opener =
-        FfmpegCamera.prepareBackup(
-            new CameraInput(slate.toString(), null, true), TestVideos.SMALL_FORMAT);
+    FailoverCamera.BackupOpener opener = prepareSlate();
     ScriptedCamera primary = new ScriptedCamera();
     primary.framesPerSecond = 0;
     try (Camera camera = new FailoverCamera(primary, opener, TIMEOUT)) {
@@ -146,12 +140,7 @@ class FailoverCameraTest {
 
   @Test
   void repeatsPictureWhilePrimaryIsSilent() throws IOException {
-    Path slate =
-        TestVideos.createVideo(
-            directory.resolve("slate.png"), "-f lavfi -i color=white:s=160x90 -frames:v 1");
-    FailoverCamera.BackupOpener opener =
-        FfmpegCamera.prepareBackup(
-            new CameraInput(slate.toString(), null, true), TestVideos.SMALL_FORMAT);
+    FailoverCamera.BackupOpener opener = prepareSlate();
     try (Camera camera = new FailoverCamera(new ScriptedCamera(), opener, TIMEOUT)) {
       Recording recording = Recording.readSegments(FORMAT, camera::readChunk, 1);
       assertThat(recording.getDurationMs()).isEqualTo(2000);
@@ -162,6 +151,14 @@ class FailoverCameraTest {
     }
   }
 
+  private FailoverCamera.BackupOpener prepareSlate() throws IOException {
+    Path slate =
+        TestVideos.createVideo(
+            directory.resolve("slate.png"), "-f lavfi -i color=white:s=160x90 -frames:v 1");
+    return FfmpegCamera.prepareBackup(
+        new CameraInput(slate.toString(), null, true), TestVideos.SMALL_FORMAT);
+  }
+
   private static void assertClosesSegment(CaptureChunk chunk) {
     assertThat(chunk.getDurationMs()).isZero();
     assertThat(chunk.isEndOfSegment()).isTrue();
@@ -170,7 +167,7 @@ class FailoverCameraTest {
   private static final class ScriptedCamera implements Camera {
     final Channel<CaptureChunk> chunks = new Channel<>(100);
     final Semaphore readCount = new Semaphore(0);
-    final Map<CaptureChunk, Integer> endsMs = new IdentityHashMap<>();
+    final IdentityHashMap<CaptureChunk, Integer> endsMs = new IdentityHashMap<>();
     volatile int framesPerSecond = 30;
     volatile boolean closed;
     private CaptureChunk latest;

@@ -65,8 +65,8 @@ public final class NumberedCamera {
   private void applyFault(Fault fault, int durationMs) throws IOException {
     int startMs = captureMs;
     switch (fault) {
-      case STALL -> stalledUntilMs = captureMs + durationMs;
-      case ABSENT_SOUND -> soundAbsentUntilMs = captureMs + durationMs;
+      case STALL -> stalledUntilMs = (long) captureMs + durationMs;
+      case ABSENT_SOUND -> soundAbsentUntilMs = (long) captureMs + durationMs;
       case DROPOUT -> {
         captureMs += durationMs;
         outages.add(new Outage(startMs, captureMs));
@@ -91,7 +91,7 @@ public final class NumberedCamera {
 
   /** The pictures of ffmpeg's probe arrive at once. */
   private void connect() {
-    stalledUntilMs = captureMs + 400;
+    stalledUntilMs = captureMs + 400L;
     synchroniser = new Synchroniser(/* live= */ true, () -> nowMs * 1_000_000);
     synchroniser.startOutput(
         1000 / FRAME_MS,
