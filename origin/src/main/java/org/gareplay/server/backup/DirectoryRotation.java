@@ -57,7 +57,7 @@ public final class DirectoryRotation {
       Revocations revocations,
       BiConsumer<Path, Path> listener)
       throws IOException {
-    rotateDirectories(directories, suffix, revocations, listener, MountedDirectory::isMounted);
+    rotateDirectories(directories, suffix, revocations, listener, StagedPath::isMounted);
   }
 
   static void rotateDirectories(

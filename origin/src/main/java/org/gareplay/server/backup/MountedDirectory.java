@@ -20,23 +20,6 @@ final class MountedDirectory {
 
   private MountedDirectory() {}
 
-  /** Returns whether {@code directory} is a mount point, or its parent is not writable. */
-  static boolean isMounted(Path directory) throws IOException {
-    // A bind mount has its parent's device number, so only rename(2) reveals it.
-    Path probe = Files.createTempFile(directory, StagedPath.TEMPORARY_PREFIX, "");
-    try {
-      Files.delete(
-          Files.move(
-              probe,
-              directory.resolveSibling(probe.getFileName()),
-              StandardCopyOption.ATOMIC_MOVE));
-      return false;
-    } catch (IOException e) {
-      Files.delete(probe);
-      return true;
-    }
-  }
-
   static Path getArchive(Path directory, String suffix) {
     return directory.resolve(ARCHIVE_PREFIX + suffix);
   }

@@ -62,7 +62,8 @@ final class WithheldRelease {
         } else {
           replica.executeCommand(
               new Command.ChangeRecording(
-                  new RecordingChange.DeleteWithheld(name, tokens.get(index))));
+                  new RecordingChange.DeleteWithheld(
+                      name, tokens.get(index), /* published= */ true)));
         }
       }
       return new Result(segments, withheldCount, reason);

@@ -78,6 +78,8 @@ class FeedBackupTest {
           .hasSize(2);
       assertThat(origins.requestAsOperator(0, "GET feeds/" + name + "/withheld").path("tokens"))
           .isEmpty();
+      assertThat(origins.requestAsOperator(0, "GET audit?limit=2").findValuesAsText("action"))
+          .containsExactly("publish_withheld", "publish_withheld");
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
+import org.gareplay.server.storage.StagedPath;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,7 +61,7 @@ class MountedDirectoryTest {
 
   @Test
   void shouldNotTakeAnOrdinaryDirectoryForAMountPoint() throws IOException {
-    assertThat(MountedDirectory.isMounted(volume.resolve("lost+found"))).isFalse();
+    assertThat(StagedPath.isMounted(volume.resolve("lost+found"))).isFalse();
     assertThat(listNames(volume)).hasSize(FILE_NAMES.size() + 1);
   }
 

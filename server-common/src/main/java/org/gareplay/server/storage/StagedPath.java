@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,25 +21,51 @@ public final class StagedPath implements AutoCloseable {
    */
   public static final String TEMPORARY_PREFIX = ".gareplay-partial-";
 
+  private enum Mode {
+    CREATE,
+    REPLACE,
+    FILL
+  }
+
   private final Path target;
-  private final boolean fillsDirectory;
+  private final Mode mode;
   private final Path temporaryDirectory;
   private final Thread shutdownHook = new Thread(this::deleteTemporaryDirectory, "shutdown");
 
   /** Fails if {@code target} exists, or its parent does not. */
   public StagedPath(Path target) throws IOException {
-    this(target, false);
+    this(target, Mode.CREATE);
   }
 
   /**
-   * Also accepts a {@code target} that is an empty directory, or a symbolic link to one. That may
-   * be a mount point, so it gets the staged directory's entries one by one.
+   * Also accepts a {@code target} that is an empty directory, or a symbolic link to one. If no
+   * rename can replace it, as at a mount point, it gets the staged directory's entries one by one.
    */
   public static StagedPath replaceEmptyDirectory(Path target) throws IOException {
-    boolean isEmpty =
-        Files.isDirectory(target)
-            && Directories.listEntries(target).stream().allMatch(StagedPath::isIgnoredEntry);
-    return new StagedPath(target, isEmpty);
+    if (!Files.isDirectory(target)
+        || !Directories.listEntries(target).stream().allMatch(StagedPath::isIgnoredEntry)) {
+      return new StagedPath(target);
+    }
+    Path directory = target.toRealPath();
+    boolean isReplaceable = Directories.isEmptyDirectory(directory) && !isMounted(directory);
+    return new StagedPath(directory, isReplaceable ? Mode.REPLACE : Mode.FILL);
+  }
+
+  /** Returns whether {@code directory} is a mount point, or its parent is not writable. */
+  public static boolean isMounted(Path directory) throws IOException {
+    // A bind mount has its parent's device number, so only rename(2) reveals it.
+    Path probe = Files.createTempFile(directory, TEMPORARY_PREFIX, "");
+    try {
+      Files.delete(
+          Files.move(
+              probe,
+              directory.resolveSibling(probe.getFileName()),
+              StandardCopyOption.ATOMIC_MOVE));
+      return false;
+    } catch (IOException e) {
+      Files.delete(probe);
+      return true;
+    }
   }
 
   /** Returns whether a directory that holds only {@code entry} counts as empty. */
@@ -47,13 +74,13 @@ public final class StagedPath implements AutoCloseable {
     return name.equals("lost+found") || name.startsWith(TEMPORARY_PREFIX);
   }
 
-  private StagedPath(Path target, boolean fillsDirectory) throws IOException {
-    if (!fillsDirectory && Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+  private StagedPath(Path target, Mode mode) throws IOException {
+    if (mode == Mode.CREATE && Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(target.toString());
     }
-    this.fillsDirectory = fillsDirectory;
+    this.mode = mode;
     this.target = target.toAbsolutePath();
-    Path parent = fillsDirectory ? this.target : this.target.resolveSibling("");
+    Path parent = mode == Mode.FILL ? this.target : this.target.resolveSibling("");
     if (!Files.isDirectory(parent)) {
       throw new NoSuchFileException(parent.toString());
     }
@@ -68,12 +95,17 @@ public final class StagedPath implements AutoCloseable {
 
   /** Renames the content to the target. The caller has synced the files inside a directory. */
   public synchronized void commitContent() throws IOException {
-    if (fillsDirectory) {
+    if (mode == Mode.FILL) {
       commitEntries();
       return;
     }
     Directories.syncPath(getPath());
-    Files.move(getPath(), target);
+    if (mode == Mode.REPLACE) {
+      // rename(2) fails if the directory is no longer empty.
+      Files.move(getPath(), target, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.move(getPath(), target);
+    }
     try {
       Directories.syncPath(target.resolveSibling(""));
     } catch (IOException e) {

@@ -9,6 +9,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StagedPathTest {
+  /** One rename leaves all files or none, whenever the process is killed. */
+  @Test
+  void shouldReplaceAnOrdinaryEmptyDirectoryAtOnce(@TempDir Path parent) throws IOException {
+    Path output = Files.createDirectory(parent.resolve("output"));
+
+    try (StagedPath staged = StagedPath.replaceEmptyDirectory(output)) {
+      Object inode = Files.getAttribute(Files.createDirectory(staged.getPath()), "unix:ino");
+      staged.commitContent();
+      assertThat(Files.getAttribute(output, "unix:ino")).isEqualTo(inode);
+    }
+  }
+
   /** A mount point can neither be renamed over nor receive a file from its parent. */
   @Test
   void shouldFillAnEmptyVolumeFromWithin(@TempDir Path volume) throws IOException {

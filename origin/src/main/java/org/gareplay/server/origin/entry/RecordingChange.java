@@ -40,7 +40,7 @@ public sealed interface RecordingChange
       case 4 -> new AwaitImport(clipName);
       case 5 -> new MarkImported(clipName, in.readUint8());
       case 11 -> new Withhold(clipName, in.readInt64(), in.readInt32());
-      case 12 -> new DeleteWithheld(clipName, in.readInt64());
+      case 12, 29 -> new DeleteWithheld(clipName, in.readInt64(), typeCode == 29);
       default -> UploadChange.readFields(typeCode, clipName, in);
     };
   }
@@ -121,10 +121,14 @@ public sealed interface RecordingChange
   }
 
   /** Deletes the blob of a {@link Withhold}. */
-  record DeleteWithheld(String clipName, long token) implements RecordingChange {
+  record DeleteWithheld(String clipName, long token, boolean published) implements RecordingChange {
+    public DeleteWithheld(String clipName, long token) {
+      this(clipName, token, /* published= */ false);
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(12).writeString(clipName).writeInt64(token);
+      writer.writeInt8(published ? 29 : 12).writeString(clipName).writeInt64(token);
     }
   }
 

@@ -51,8 +51,11 @@ public final class AuditNotes {
     } else if (command instanceof Command.DeleteUpload delete) {
       return new AuditNote(name, deriveAction(command), delete.name(), "");
     } else if (command instanceof Command.ChangeRecording recording) {
+      RecordingChange change = recording.change();
+      boolean published =
+          change instanceof RecordingChange.DeleteWithheld deletion && deletion.published();
       return new AuditNote(
-          name, deriveAction(recording.change()), recording.change().clipName(), "");
+          name, published ? "publish_withheld" : deriveAction(change), change.clipName(), "");
     } else if (command instanceof Command.SetStreamTitle retitle) {
       return new AuditNote(name, "rename_stream", retitle.stream(), retitle.title());
     } else if (command instanceof Command.SetStreamFloor floor) {
