@@ -179,6 +179,7 @@ final class ByteStreamSource implements Source {
       splitter = new PartSplitter(input, demuxer, this::addPart);
       demuxer.readPackets(stream, splitter);
     } else if (needsLocation()) {
+      checkEdits(head);
       openLocation();
     } else if (head.length > 0) {
       PipedPart part = new PipedPart(input.toPipe(), 0, /* audioExpected= */ false);
@@ -210,6 +211,17 @@ final class ByteStreamSource implements Source {
         || connection.isSeekable()
         || (input.isHttp() && manifest)
         || (byteCount == 0 && connection instanceof RtpConnection);
+  }
+
+  /** The {@link VideoProbe} has done the same for a file. */
+  private void checkEdits(byte[] head) throws IOException {
+    if (connection.isSeekable()
+        && Container.findContainer(new String(head, StandardCharsets.ISO_8859_1))
+            == Container.MP4) {
+      // A server may answer only one request at a time.
+      closeConnection();
+      EditListCheck.checkEdits(input);
+    }
   }
 
   private synchronized void openLocation() {

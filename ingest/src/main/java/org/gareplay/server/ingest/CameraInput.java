@@ -160,7 +160,7 @@ public record CameraInput(
       input = audioTrack > 0 ? input.withAudioTrack(audioTrack, channels) : input.withoutSound();
     }
     return input
-        .withVideo(null)
+        .withVideo(input.findVideoIndex() > 0 ? input.videoStream() : null)
         .withDecoderOptions(loop && seekable ? List.of(Input.LOOP_OPTION, "-1") : List.of());
   }
 

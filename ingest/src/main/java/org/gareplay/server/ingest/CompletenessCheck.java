@@ -98,8 +98,7 @@ final class CompletenessCheck {
         refreshUs = pictures.get(0).measureRefreshUs(firstPictureUs);
       }
       List<PacketTrack> sounds =
-          addTracks(
-              listing, input.isMuted() ? List.of() : listing.listAudioTracks(part.input()), audio);
+          addTracks(listing, input.isMuted() ? List.of() : listing.listAudioTracks(), audio);
       List<PacketTrack> tracks = Stream.concat(pictures.stream(), sounds.stream()).toList();
       packetsAbsent |= isMultiplex(listing) && (damaged || hasDropout(pictures, sounds));
       long spanUs = Math.max(sumSpansUs(pictures), sumSpansUs(sounds));
@@ -109,6 +108,14 @@ final class CompletenessCheck {
               : findFileDefect(listing, tracks, part.input());
       if (defect != null) {
         return input.name() + defect;
+      }
+      // Only a server without ranges leaves the edits unchecked before the decoding.
+      String editError =
+          listing.getFormat().equals("mov") && part.input().isHttp()
+              ? EditListCheck.findError(part.input())
+              : null;
+      if (editError != null) {
+        return editError;
       }
     }
     long videoLossUs = video.measureLossUs(decodedVideo) - refreshUs;

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param backup whether it replaces another input, so that it may lack the selected audio
  * @param framesPerSecond the output's frame rate, or 0 for the source's
  * @param videoEndUs the timestamp at which a file's headers end its picture, or 0
+ * @param program the state that all connections to this input share
  */
 record Input(
     String name,
@@ -52,9 +53,14 @@ record Input(
     boolean repeated,
     boolean backup,
     int framesPerSecond,
-    long videoEndUs) {
+    long videoEndUs,
+    SelectedProgram program) {
   static final String STANDARD_INPUT_URL = "pipe:0";
-  static final String FIRST_VIDEO = "0:V:0";
+
+  /** Precedes an index among the video tracks other than cover art. */
+  static final String VIDEO_PREFIX = "0:V:";
+
+  static final String FIRST_VIDEO = VIDEO_PREFIX + 0;
 
   /** Selects the first audio track, if there is one. */
   static final String ANY_AUDIO = "0:a:0?";
@@ -117,6 +123,14 @@ record Input(
   /** Returns whether the operator has asked for silence. */
   boolean isMuted() {
     return audioTrack == MUTED;
+  }
+
+  /** Returns the index of the selected picture among the video tracks, or -1 for a variant. */
+  int findVideoIndex() {
+    String stream = videoStream == null ? FIRST_VIDEO : videoStream;
+    return stream.startsWith(VIDEO_PREFIX)
+        ? Integer.parseInt(stream.substring(VIDEO_PREFIX.length()))
+        : -1;
   }
 
   /** Returns the stream index of the audio that a probe has chosen, or -1. */
@@ -198,6 +212,10 @@ record Input(
     return change(builder -> builder.videoEndUs = endUs);
   }
 
+  Input withProgram(SelectedProgram selection) {
+    return change(builder -> builder.program = selection);
+  }
+
   Input withOptions(List<String> additionalOptions) {
     return change(builder -> builder.options = concatenate(options, additionalOptions));
   }
@@ -272,6 +290,7 @@ record Input(
     builder.backup = backup;
     builder.framesPerSecond = framesPerSecond;
     builder.videoEndUs = videoEndUs;
+    builder.program = program;
     edit.accept(builder);
     return builder.build();
   }
@@ -300,6 +319,7 @@ record Input(
     private boolean backup;
     private int framesPerSecond;
     private long videoEndUs;
+    private SelectedProgram program = new SelectedProgram();
 
     Builder(String name, boolean trusted, String url, boolean live) {
       this.name = name;
@@ -328,7 +348,8 @@ record Input(
           repeated,
           backup,
           framesPerSecond,
-          videoEndUs);
+          videoEndUs,
+          program);
     }
   }
 }

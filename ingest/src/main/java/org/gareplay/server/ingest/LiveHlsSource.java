@@ -117,6 +117,7 @@ final class LiveHlsSource implements Source {
         Input.ofStream(input.name(), /* trusted= */ true, Input.LOW_DELAY_OPTIONS, "hls:")
             .withDecoderOptions(AspectRatioOptions.getOptions())
             .withAudioOf(input)
+            .withProgram(input.program())
             .withStallTimeout(Objects.requireNonNull(input.stallTimeout()), /* passive= */ false);
     current = new ByteStreamSource(bytes, new SegmentBytes());
     return true;

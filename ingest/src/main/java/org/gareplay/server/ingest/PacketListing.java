@@ -21,7 +21,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a recording holds, from ffprobe's pass over the packets of all its tracks. */
+/**
+ * What a recording holds, from ffprobe's pass over the packets of all its tracks. Other programs of
+ * MPEG-TS are left out.
+ */
 final class PacketListing {
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
@@ -65,6 +68,7 @@ final class PacketListing {
     }
   }
 
+  private final Input input;
   private final Map<String, PacketTrack> tracks = new ConcurrentHashMap<>();
   private final List<String> videoIndexes = new ArrayList<>();
   private final List<String> audioIndexes = new ArrayList<>();
@@ -78,18 +82,20 @@ final class PacketListing {
   private long endUs;
   private long byteCount;
 
-  private PacketListing() {}
+  private PacketListing(Input input) {
+    this.input = input;
+  }
 
   /** Reads all of {@code input}, but of a playlist only the variant that it selects. */
   static PacketListing listPackets(Input input) throws IOException {
-    PacketListing listing = new PacketListing();
+    PacketListing listing = new PacketListing(input);
     if (!selectsVariant(input)) {
-      listing.runProbe(input, List.of());
+      listing.runProbe(List.of());
     } else {
-      listing.runProbe(input, selectStream(Objects.requireNonNull(input.videoStream())));
+      listing.runProbe(selectStream(Objects.requireNonNull(input.videoStream())));
       String audio = input.audioStream();
       if (audio != null) {
-        listing.runProbe(input, selectStream(audio));
+        listing.runProbe(selectStream(audio));
       }
     }
     return listing;
@@ -126,13 +132,16 @@ final class PacketListing {
 
   /** Returns the video track that is decoded, and then the others. */
   List<PacketTrack> listVideoTracks() {
-    return Stream.concat(videoIndexes.stream(), successorIndexes.stream())
-        .map(this::getTrack)
-        .toList();
+    List<String> indexes = new ArrayList<>(videoIndexes);
+    int selectedIndex = input.findVideoIndex();
+    if (selectedIndex > 0 && selectedIndex < indexes.size()) {
+      indexes.add(0, indexes.remove(selectedIndex));
+    }
+    return Stream.concat(indexes.stream(), successorIndexes.stream()).map(this::getTrack).toList();
   }
 
-  /** Returns the audio track that {@code input} selects, and then those that could replace it. */
-  List<PacketTrack> listAudioTracks(Input input) {
+  /** Returns the audio track that is decoded, and then those that could replace it. */
+  List<PacketTrack> listAudioTracks() {
     List<String> indexes = new ArrayList<>(audioIndexes);
     if (input.selectsAudioTrack()) {
       int skippedCount = selectsVariant(input) ? 0 : input.audioTrack() - 1;
@@ -151,7 +160,7 @@ final class PacketListing {
   }
 
   private static boolean selectsVariant(Input input) {
-    return input.videoStream() != null && !input.videoStream().equals(Input.FIRST_VIDEO);
+    return input.findVideoIndex() < 0;
   }
 
   /** Converts an argument of {@code -map}. */
@@ -159,14 +168,14 @@ final class PacketListing {
     return List.of("-select_streams", stream.replaceAll("^0:|\\?$", ""));
   }
 
-  private void runProbe(Input input, List<String> selection) throws IOException {
+  private void runProbe(List<String> selection) throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(0, SEGMENT_OPTIONS);
     arguments.addAll(selection);
     arguments.addAll(
         formatArguments(
             "-of compact -show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,size,flags"
-                + ":packet_side_data=id:stream=index,codec_name,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
+                + ":packet_side_data=id:stream=index,id,codec_name,codec_type:stream_disposition=attached_pic:format=format_name,duration,size"));
     CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
     try (FfmpegProcess process =
         new FfmpegProcess(
@@ -224,7 +233,9 @@ final class PacketListing {
                   && Long.parseLong(fields.getOrDefault("size", "0")) <= MAX_PLACEHOLDER_BYTES,
               flags.contains("K"),
               flags.contains("D")));
-    } else if (line.startsWith("stream|") && line.contains("attached_pic=0")) {
+    } else if (line.startsWith("stream|")
+        && line.contains("attached_pic=0")
+        && !isInOtherProgram(fields)) {
       String index = fields.getOrDefault("index", "");
       codecs.add(fields.getOrDefault("codec_name", ""));
       if (line.contains("codec_type=video") && !videoIndexes.contains(index)) {
@@ -240,6 +251,11 @@ final class PacketListing {
       byteCount = Long.parseLong(fields.getOrDefault("size", "0").replace("N/A", "0"));
       declaredUs = Math.max(0, parseTimeUs(fields, "duration"));
     }
+  }
+
+  private boolean isInOtherProgram(Map<String, String> streamFields) {
+    String id = streamFields.getOrDefault("id", "");
+    return id.matches("0x\\p{XDigit}{1,4}") && input.program().excludesPid(Integer.decode(id));
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The PAT and PMTs of MPEG-TS (ISO/IEC 13818-1, section 2.4.4). Version numbers are ignored,
@@ -64,7 +65,7 @@ final class ProgramTables {
 
   private final Map<Integer, ByteArrayOutputStream> partialSectionsByPid = new HashMap<>();
   private final Map<Integer, byte[]> latestSectionsByPid = new HashMap<>();
-  private final Map<Integer, Integer> pidsByProgram = new HashMap<>();
+  private final Map<Integer, Integer> pidsByProgram = new LinkedHashMap<>();
 
   /** In the order of the first PMTs, which is that of ffmpeg's streams. */
   private final Map<Integer, List<Declaration>> tracksByProgram = new LinkedHashMap<>();
@@ -100,6 +101,18 @@ final class ProgramTables {
   /** Returns the same list until a table changes. */
   List<Declaration> listTracks() {
     return tracks;
+  }
+
+  /** Returns the programs in the order of the PAT. */
+  List<Integer> listProgramNumbers() {
+    return List.copyOf(pidsByProgram.keySet());
+  }
+
+  /** Returns null if the program has had no PMT. */
+  @Nullable List<Declaration> findTracks(int programNumber) {
+    return tracksByProgram.containsKey(programNumber)
+        ? tracks.stream().filter(track -> track.programNumber() == programNumber).toList()
+        : null;
   }
 
   boolean isTablePid(int pid) {
@@ -165,7 +178,9 @@ final class ProgramTables {
   }
 
   private static List<String> describeTracks(List<Declaration> declarations) {
-    return declarations.stream().map(track -> track.pid() + " " + track.codec()).toList();
+    return declarations.stream()
+        .map(track -> track.programNumber() + " " + track.pid() + " " + track.codec())
+        .toList();
   }
 
   private void readAssociations(ByteBuffer section) {

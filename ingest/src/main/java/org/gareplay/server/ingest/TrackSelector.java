@@ -11,8 +11,8 @@ import org.gareplay.server.ingest.ProgramTables.Medium;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the video and the audio among the declared tracks of MPEG-TS. A silent track keeps its
- * turn, because the next one may carry talkback.
+ * Chooses the video and the audio among the declared tracks of one program of MPEG-TS. A silent
+ * track keeps its turn, because the next one may carry talkback.
  */
 final class TrackSelector {
   private static final int FIRST_MEDIA_PID = 0x20;
@@ -38,11 +38,21 @@ final class TrackSelector {
     this.input = input;
   }
 
+  /** {@code declared} has the tracks of all programs, which ffmpeg's stream indexes count. */
+  void addKnownTracks(List<Declaration> declared) {
+    for (Declaration track : declared) {
+      if (knownPids.size() < MAX_TRACK_COUNT && !knownPids.contains(track.pid())) {
+        knownPids.add(track.pid());
+      }
+    }
+  }
+
   void setTracks(List<Declaration> declared) {
     if (declared.equals(tracks)) {
       return;
     }
     tracks = declared;
+    addKnownTracks(declared);
     Set<Integer> unchangedPids = new HashSet<>();
     Map<Integer, Declaration> previous = Map.copyOf(declarationsByPid);
     declarationsByPid.clear();
@@ -51,9 +61,6 @@ final class TrackSelector {
       Declaration earlier = previous.get(track.pid());
       if (earlier != null && earlier.codec().equals(track.codec())) {
         unchangedPids.add(track.pid());
-      }
-      if (knownPids.size() < MAX_TRACK_COUNT && !knownPids.contains(track.pid())) {
-        knownPids.add(track.pid());
       }
     }
     foundCodecsByPid.keySet().retainAll(unchangedPids);
@@ -150,16 +157,10 @@ final class TrackSelector {
     }
     int index = input.findAudioIndex();
     int probedPid = index >= 0 && index < knownPids.size() ? knownPids.get(index) : -1;
-    Declaration video = findVideo();
     return candidates.stream()
         .filter(track -> track.pid() == probedPid)
         .findFirst()
-        .or(
-            () ->
-                candidates.stream()
-                    .filter(
-                        track -> video == null || track.programNumber() == video.programNumber())
-                    .findFirst())
+        .or(() -> candidates.stream().findFirst())
         .orElse(null);
   }
 

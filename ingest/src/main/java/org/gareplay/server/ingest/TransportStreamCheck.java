@@ -63,7 +63,7 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
   private @Nullable String defect;
 
   private TransportStreamCheck(Input input) {
-    demuxer = new TransportStreamDemuxer(input);
+    demuxer = new TransportStreamDemuxer(input.withProgram(new SelectedProgram()));
   }
 
   /** Reads all of a file or a URL, and returns the text that follows its name in an error. */
@@ -84,6 +84,9 @@ final class TransportStreamCheck implements Demuxer.PacketSink {
     TransportStreamDemuxer demuxer = check.demuxer;
     demuxer.readPackets(new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES)), check);
     check.endPicture();
+    if (demuxer.hasLostProgram()) {
+      return " continues without its published program, and no other one may replace that";
+    }
     long skippedByteCount = demuxer.getDamagedByteCount();
     return skippedByteCount > 0
         ? " is damaged: " + skippedByteCount + " of its bytes are not packets of MPEG-TS"

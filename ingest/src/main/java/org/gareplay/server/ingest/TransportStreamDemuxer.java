@@ -1,9 +1,12 @@
 package org.gareplay.server.ingest;
 
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +33,9 @@ final class TransportStreamDemuxer implements Demuxer {
   /** A stream that has no PMT in so many packets has none at all. */
   private static final int MAX_EARLY_PACKET_COUNT = 10_000;
 
+  /** Bounds the memory while a program is selected: 4 s at 38 Mbit/s. */
+  private static final int MAX_UNSELECTED_PACKET_COUNT = 100_000;
+
   /** Sequence headers are sought in so many bytes of a picture. */
   private static final int MAX_SCANNED_BYTES = 2048;
 
@@ -54,11 +60,13 @@ final class TransportStreamDemuxer implements Demuxer {
     }
   }
 
+  private final Input input;
   private final ProgramTables tables = new ProgramTables();
+  private final ProgramSelector programs;
   private final TrackSelector selector;
   private final Map<Integer, AudioUnit> audioUnitsByPid = new HashMap<>();
 
-  /** The packets before the first PMT; null afterwards. */
+  /** The packets that await the selected program's PMT; null while that is known. */
   private @Nullable List<byte[]> earlyPackets = new ArrayList<>();
 
   private final ByteArrayOutputStream pictureStart = new ByteArrayOutputStream();
@@ -71,12 +79,29 @@ final class TransportStreamDemuxer implements Demuxer {
   private int patCounter;
 
   TransportStreamDemuxer(Input input) {
+    this.input = input;
+    programs = new ProgramSelector(input, tables);
     selector = new TrackSelector(input);
   }
 
   static boolean matchesHead(byte[] head) {
     return IntStream.range(0, MAX_STRIDE)
         .anyMatch(offset -> findStride(head, offset, SYNC_COUNT) > 0);
+  }
+
+  /** Reads {@code file} up to its first picture, which sets the {@link Input#program}. */
+  static void selectProgram(Input input, Path file) throws IOException {
+    try (DataInputStream stream =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      TransportStreamDemuxer demuxer = new TransportStreamDemuxer(input);
+      try {
+        while (input.program().getNumber() == SelectedProgram.NONE) {
+          demuxer.readPacket(demuxer.takePacket(stream), packet -> {});
+        }
+      } catch (EOFException end) {
+        demuxer.endWait(packet -> {});
+      }
+    }
   }
 
   @Override
@@ -91,7 +116,7 @@ final class TransportStreamDemuxer implements Demuxer {
         readPacket(takePacket(stream), sink);
       }
     } catch (EOFException end) {
-      releaseEarlyPackets(sink);
+      endWait(sink);
       for (int pid : List.copyOf(audioUnitsByPid.keySet())) {
         endAudioUnit(pid, sink);
       }
@@ -124,6 +149,11 @@ final class TransportStreamDemuxer implements Demuxer {
   /** Returns the length of the bytes that were skipped where packets should have been. */
   long getDamagedByteCount() {
     return damagedByteCount;
+  }
+
+  /** Returns whether a PAT has lacked a program that no other one may replace. */
+  boolean hasLostProgram() {
+    return programs.wasRemoved();
   }
 
   /** Returns the continuity counter of the latest packet of the program association table. */
@@ -209,14 +239,55 @@ final class TransportStreamDemuxer implements Demuxer {
     if (tables.isTablePid(pid)) {
       patCounter = pid == 0 ? packet[3] & 0xf : patCounter;
       tables.addPayload(pid, startsUnit(packet), packet, offset);
-      if (!tables.listTracks().isEmpty()) {
-        selector.setTracks(tables.listTracks());
-        releaseEarlyPackets(sink);
-      }
-    } else if (earlyPackets == null) {
+      updateTracks(sink);
+    } else if (earlyPackets != null) {
+      holdPacket(earlyPackets, packet, sink);
+    } else if (!programs.excludesPid(pid)) {
       readMedia(pid, packet, offset, sink);
-    } else if (earlyPackets.add(packet) && earlyPackets.size() == MAX_EARLY_PACKET_COUNT) {
+    }
+  }
+
+  private void holdPacket(List<byte[]> held, byte[] packet, PacketSink sink) throws IOException {
+    held.add(packet);
+    PesHeader header =
+        startsUnit(packet) ? PesHeader.parseHeader(packet, getPayloadOffset(packet)) : null;
+    if (header != null && programs.addPendingUnit(getPid(packet), header)) {
+      updateTracks(sink);
+    }
+    if (held.size() % MAX_EARLY_PACKET_COUNT == 0
+        && (held.size() == MAX_UNSELECTED_PACKET_COUNT || !programs.hasSeveralPrograms())) {
+      endWait(sink);
+    }
+  }
+
+  private void updateTracks(PacketSink sink) throws IOException {
+    if (tables.listTracks().isEmpty() && !programs.hasSeveralPrograms()) {
+      return;
+    }
+    selector.addKnownTracks(tables.listTracks());
+    List<Declaration> tracks =
+        tables.listProgramNumbers().isEmpty() ? null : programs.selectTracks();
+    if (tracks != null) {
+      selector.setTracks(tracks);
       releaseEarlyPackets(sink);
+    } else if (earlyPackets == null) {
+      earlyPackets = new ArrayList<>();
+    }
+  }
+
+  /** Decides on the held packets, because no more can follow. */
+  private void endWait(PacketSink sink) throws IOException {
+    if (earlyPackets == null) {
+      return;
+    }
+    programs.expireTimeout();
+    updateTracks(sink);
+    if (earlyPackets != null && !input.program().isPinned() && tables.listTracks().isEmpty()) {
+      selector.setUndeclaredPids(
+          earlyPackets.stream().map(TransportStreamDemuxer::getPid).distinct().toList());
+      releaseEarlyPackets(sink);
+    } else if (earlyPackets != null) {
+      earlyPackets = new ArrayList<>();
     }
   }
 
@@ -226,10 +297,6 @@ final class TransportStreamDemuxer implements Demuxer {
       return;
     }
     earlyPackets = null;
-    if (tables.listTracks().isEmpty()) {
-      selector.setUndeclaredPids(
-          packets.stream().map(TransportStreamDemuxer::getPid).distinct().toList());
-    }
     for (byte[] packet : packets) {
       readPacket(packet, sink);
     }
@@ -282,6 +349,7 @@ final class TransportStreamDemuxer implements Demuxer {
   private void startVideoUnit(
       Declaration declaration, PesHeader header, byte[] packet, PacketSink sink)
       throws IOException {
+    programs.recordVideo();
     pictureStart.reset();
     scanning = true;
     MpegCodec found = scanPicture(packet, Math.min(PACKET_BYTES, header.payloadOffset()));

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,24 @@ class CompletenessTest {
 
       assertThatThrownBy(() -> TestVideos.publishRecording(server.getUrl(file)))
           .hasMessageContaining("is a concatenation");
+    }
+  }
+
+  /** The first track is a still picture, or a small video. */
+  @ParameterizedTest
+  @CsvSource({"s=320x180:d=0.03,mp4", "s=32x18:r=30:d=1,mp4", "s=320x180:d=0.03,matroska"})
+  void publishesTheMainVideoTrackBehindAThumbnail(String thumbnail, String muxer)
+      throws IOException {
+    Path file =
+        TestVideos.createVideo(
+            directory.resolve("tracks"),
+            "-f lavfi -i color=%s -i %s -map 0 -map 1 -c copy -c:v:0 mjpeg -f %s"
+                .formatted(thumbnail, createFile(1, "-f mp4"), muxer));
+
+    for (Recording recording :
+        List.of(TestVideos.normaliseUpload(file), TestVideos.publishRecording(file.toString()))) {
+      assertThat(NumberedVideo.readFrameIndexes(TestVideos.saveRecording(directory, recording)))
+          .containsSubsequence(IntStream.range(0, 30).boxed().toList());
     }
   }
 

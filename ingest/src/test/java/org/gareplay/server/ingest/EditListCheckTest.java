@@ -1,0 +1,125 @@
+package org.gareplay.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EditListCheckTest {
+  private static final String FRAGMENTED = "-movflags frag_keyframe+delay_moov+default_base_moof";
+  private static final String HEVC = "-c:v libx265 -x265-params log-level=0:pools=1:open-gop=";
+  private static final String SLOW_MOTION = "500 0 100;2000 500 25";
+  private static final String CUT = "500 0 100;500 1200 100";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "-bf 0," + SLOW_MOTION + ",changes the playback speed",
+    "-bf 0,500 1000 0,changes the playback speed",
+    "-bf 0,500 1000 100;500 -1 100;200 1500 100,leaves a gap",
+    HEVC + "1," + CUT + ",open GOPs",
+    "-bf 3 -x264-params open-gop=1," + CUT + ",open GOPs",
+    FRAGMENTED + ",0 500 100,trims a fragmented file",
+    FRAGMENTED + ",600 -1 100;0 500 100,trims a fragmented file",
+    FRAGMENTED + ",1500 0 100,trims a fragmented file"
+  })
+  void refusesEditsThatFfmpegMisapplies(String options, String edits, String expectedCause)
+      throws IOException {
+    Path file = createFile(options, edits);
+
+    assertThatThrownBy(() -> TestVideos.normaliseUpload(file))
+        .isInstanceOf(InvalidVideoException.class)
+        .hasMessageContaining(expectedCause);
+    assertThatThrownBy(() -> new CameraInput(file.toString(), null, false).resolveInput())
+        .hasMessageContaining(expectedCause);
+  }
+
+  @Test
+  void refusesARecordingAtAUrlBeforeItsFirstChunk() throws IOException {
+    Path file = createFile("-bf 0", SLOW_MOTION);
+    try (TestFileServer server = new TestFileServer(directory);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl(file), null, false), TestVideos.SMALL_FORMAT)) {
+      assertThatThrownBy(camera::readChunk).hasMessageContaining("changes the playback speed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-bf 3," + CUT + ",15,36,51",
+    HEVC + "0," + CUT + ",15,36,51",
+    HEVC + "1,500 1200 100,0,36,51",
+    FRAGMENTED + ",2000 0 100,0,0,60"
+  })
+  void followsOtherEdits(String options, String edits, int firstEnd, int secondStart, int secondEnd)
+      throws IOException {
+    Recording recording =
+        Transcoder.transcodeFile(createFile(options, edits), TestVideos.SMALL_FORMAT, 2);
+
+    assertThat(
+            NumberedVideo.readFrameIndexes(TestVideos.saveRecording(directory, recording)).stream()
+                .distinct())
+        .containsExactlyElementsOf(
+            IntStream.range(0, secondEnd)
+                .filter(index -> index < firstEnd || index >= secondStart)
+                .boxed()
+                .toList());
+  }
+
+  /** Each edit has a duration in ms, a media time in ms or -1, and a rate in percent. */
+  private Path createFile(String options, String edits) throws IOException {
+    Path file =
+        TestVideos.createVideo(
+            directory.resolve("edited.mp4"), NumberedVideo.formatSource(2, 0) + options);
+    ByteBuffer boxes = ByteBuffer.wrap(Files.readAllBytes(file));
+    return Files.write(file, replaceEdits(boxes, List.of(edits.split(";")), 0));
+  }
+
+  private static byte[] replaceEdits(ByteBuffer boxes, List<String> edits, int timescale) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (int offset = 0; offset < boxes.limit(); offset += boxes.getInt(offset)) {
+      byte[] payload = new byte[boxes.getInt(offset) - 8];
+      boxes.get(offset + 8, payload);
+      ByteBuffer fields = ByteBuffer.wrap(payload);
+      int headerOffset = new String(payload, StandardCharsets.ISO_8859_1).indexOf("mdhd");
+      byte[] replaced =
+          switch (new String(boxes.array(), offset + 4, 4, StandardCharsets.ISO_8859_1)) {
+            case "moov", "edts" -> replaceEdits(fields, edits, timescale);
+            case "trak" -> replaceEdits(fields, edits, fields.getInt(headerOffset + 16));
+            case "elst" -> encodeEdits(edits, timescale, fields.getInt(payload.length - 8));
+            default -> payload;
+          };
+      output.writeBytes(ByteBuffer.allocate(4).putInt(replaced.length + 8).array());
+      output.write(boxes.array(), offset + 4, 4);
+      output.writeBytes(replaced);
+    }
+    return output.toByteArray();
+  }
+
+  private static byte[] encodeEdits(List<String> edits, int timescale, int encoderDelayTicks) {
+    ByteBuffer payload = ByteBuffer.allocate(8 + 12 * edits.size()).putLong(edits.size());
+    for (String edit : edits) {
+      String[] fields = edit.split(" ", -1);
+      int timeMs = Integer.parseInt(fields[1]);
+      payload.putInt(Integer.parseInt(fields[0]));
+      payload.putInt(timeMs < 0 ? -1 : encoderDelayTicks + timeMs * timescale / 1000);
+      payload.putInt(Integer.parseInt(fields[2]) * 0x10000 / 100);
+    }
+    return payload.array();
+  }
+}
