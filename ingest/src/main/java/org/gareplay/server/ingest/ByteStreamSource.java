@@ -38,6 +38,7 @@ final class ByteStreamSource implements Source {
   /** Replaces the connection if ffmpeg has to open the location by itself. */
   private volatile @Nullable Source location;
 
+  private volatile List<RecordedPart> recordedParts = List.of();
   private volatile @Nullable IOException failure;
   private volatile boolean manifest;
   private volatile long byteCount;
@@ -99,7 +100,9 @@ final class ByteStreamSource implements Source {
   @Override
   public List<RecordedPart> listRecordedParts() {
     Source replacement = location;
-    return replacement == null ? List.of() : replacement.listRecordedParts();
+    return replacement == null || !recordedParts.isEmpty()
+        ? recordedParts
+        : replacement.listRecordedParts();
   }
 
   @Override
@@ -179,8 +182,7 @@ final class ByteStreamSource implements Source {
       splitter = new PartSplitter(input, demuxer, this::addPart);
       demuxer.readPackets(stream, splitter);
     } else if (needsLocation()) {
-      checkEdits(head);
-      openLocation();
+      openLocation(probeDownload(head));
     } else if (head.length > 0) {
       PipedPart part = new PipedPart(input.toPipe(), 0, /* audioExpected= */ false);
       addPart(part);
@@ -213,20 +215,23 @@ final class ByteStreamSource implements Source {
         || (byteCount == 0 && connection instanceof RtpConnection);
   }
 
-  /** The {@link VideoProbe} has done the same for a file. */
-  private void checkEdits(byte[] head) throws IOException {
-    if (connection.isSeekable()
-        && Container.findContainer(new String(head, StandardCharsets.ISO_8859_1))
-            == Container.MP4) {
-      // A server may answer only one request at a time.
-      closeConnection();
-      EditListCheck.checkEdits(input);
+  /** Checks the edits and selects the video of an MP4 download, as a file's probe does. */
+  private Input probeDownload(byte[] head) throws IOException {
+    if (!connection.isSeekable()
+        || Container.findContainer(new String(head, StandardCharsets.ISO_8859_1))
+            != Container.MP4) {
+      return input;
     }
+    // A server may answer only one request at a time.
+    closeConnection();
+    EditListCheck.checkEdits(input);
+    return VideoProbe.selectMainVideo(input);
   }
 
-  private synchronized void openLocation() {
+  private synchronized void openLocation(Input selected) {
     if (!closed) {
-      location = Sources.openLocation(input);
+      recordedParts = selected.equals(input) ? List.of() : List.of(new RecordedPart(selected, 0));
+      location = Sources.openLocation(selected);
     }
   }
 

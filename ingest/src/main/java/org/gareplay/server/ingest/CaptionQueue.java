@@ -1,12 +1,8 @@
 package org.gareplay.server.ingest;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.gareplay.media.Captions;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Carries CEA-608 captions past the raw pictures. ffmpeg can output them only within video, so the
@@ -14,13 +10,10 @@ import org.slf4j.LoggerFactory;
  * they join the next picture that is encoded, and no picture waits for them. Thread-safe.
  */
 final class CaptionQueue {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CaptionQueue.class);
-
   /** A minute of both fields, which the longest fragment of a source can hold. */
   private static final int MAX_BYTES = 60 * 60 * Captions.TRIPLET_BYTES;
 
   private static final int MAX_FRAME_BYTES = Captions.MAX_TRIPLET_COUNT * Captions.TRIPLET_BYTES;
-  private static final int START_CODE_BYTES = 3;
 
   private final ByteBuffer triplets = ByteBuffer.allocate(MAX_BYTES);
 
@@ -31,14 +24,6 @@ final class CaptionQueue {
             + " -fps_mode passthrough -enc_time_base 1:30 -c:v libx264 -preset ultrafast"
             + " -tune zerolatency -threads 1 -qp 51 -a53cc 1 -f h264 -flush_packets 1",
         videoStream);
-  }
-
-  /** Returns a new thread that reads that output until its end. */
-  Thread startReader(Channel.Producer<ByteBuffer> output) {
-    Thread reader = new Thread(() -> readUnits(output), "decoder-captions");
-    reader.setDaemon(true);
-    reader.start();
-    return reader;
   }
 
   /** Returns how many calls of {@link #takeTriplets} empty the queue. */
@@ -53,29 +38,7 @@ final class CaptionQueue {
     return taken;
   }
 
-  private synchronized void addTriplets(byte[] added) {
+  synchronized void addTriplets(byte[] added) {
     triplets.put(added, 0, Math.min(added.length, triplets.remaining()));
-  }
-
-  /** A slice follows each unit of captions at once, and its start code ends that unit. */
-  private void readUnits(Channel.Producer<ByteBuffer> output) {
-    ByteArrayOutputStream unit = new ByteArrayOutputStream();
-    int latestBytes = -1;
-    try {
-      for (ByteBuffer bytes = output.readItem(); bytes != null; bytes = output.readItem()) {
-        while (bytes.hasRemaining()) {
-          latestBytes = latestBytes << 8 | (bytes.get() & 0xff);
-          unit.write(latestBytes);
-          if ((latestBytes & 0xffffff) == 1) {
-            if (unit.size() > START_CODE_BYTES + 1) {
-              addTriplets(Captions.readTriplets(unit.toByteArray()));
-            }
-            unit.reset();
-          }
-        }
-      }
-    } catch (IOException e) {
-      LOGGER.debug("the captions have ended: {}", e.toString());
-    }
   }
 }

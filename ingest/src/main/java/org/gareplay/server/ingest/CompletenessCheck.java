@@ -65,14 +65,19 @@ final class CompletenessCheck {
    * @param parts what was read instead of the input, if anything
    * @param discardedSoundUs the longest run of decoded sound that the output lacks
    * @param damaged see {@link Decoder#isDamaged}
+   * @param skippedPictureCount see {@link Decoder#getSkippedPictureCount}
    */
-  @Nullable String findLoss(List<RecordedPart> parts, long discardedSoundUs, boolean damaged)
+  @Nullable String findLoss(
+      List<RecordedPart> parts, long discardedSoundUs, boolean damaged, long skippedPictureCount)
       throws IOException {
     if (discardedSoundUs > AudioAligner.MAX_PADDING_US) {
       return describeLoss(discardedSoundUs, "sound whose timestamps match no picture");
     }
     try {
-      return compareParts(parts.isEmpty() ? List.of(new RecordedPart(input, 0)) : parts, damaged);
+      return compareParts(
+          parts.isEmpty() ? List.of(new RecordedPart(input, 0)) : parts,
+          damaged,
+          skippedPictureCount);
     } catch (InvalidVideoException e) {
       if (!parts.isEmpty() || !input.live()) {
         return "cannot verify that the recording is complete: " + e.getMessage();
@@ -83,8 +88,8 @@ final class CompletenessCheck {
     }
   }
 
-  private @Nullable String compareParts(List<RecordedPart> parts, boolean damaged)
-      throws IOException {
+  private @Nullable String compareParts(
+      List<RecordedPart> parts, boolean damaged, long skippedPictureCount) throws IOException {
     TrackCoverage video = new TrackCoverage();
     TrackCoverage audio = new TrackCoverage();
     long refreshUs = 0;
@@ -118,11 +123,16 @@ final class CompletenessCheck {
         return editError;
       }
     }
-    long videoLossUs = video.measureLossUs(decodedVideo) - refreshUs;
+    long missingPictureCount =
+        video.getFrameCount() - decodedVideo.getFrameCount() - skippedPictureCount;
+    // A skipped picture before a pause covers no time, although it was decoded.
+    long videoLossUs =
+        Math.min(video.measureLossUs(decodedVideo), missingPictureCount * TrackCoverage.MAX_STEP_US)
+            - refreshUs;
     if (videoLossUs > MAX_VIDEO_LOSS_US) {
       return describeLoss(videoLossUs, "video that cannot be decoded, or is in a further track");
     }
-    if (resized && unflushed && decodedVideo.getFrameCount() < video.getFrameCount()) {
+    if (resized && unflushed && missingPictureCount > 0) {
       return input.name()
           + " changes its picture size or aspect ratio, before which ffmpeg discards a picture";
     }

@@ -55,6 +55,11 @@ final class Decoder implements AutoCloseable {
   private final VideoFormat format;
   private final OverlapFilter overlap = new OverlapFilter();
   private final CaptionQueue captions = new CaptionQueue();
+  private CaptionFilter captionFilter = new CaptionFilter(captions);
+
+  /** Whether the latest frame is a picture whose captions {@link #discardCaptions} can remove. */
+  private boolean captionsUndecided;
+
   private final DamageDetector damage = new DamageDetector();
   private final WaitTimer waitTimer = new WaitTimer(System::nanoTime);
 
@@ -83,6 +88,7 @@ final class Decoder implements AutoCloseable {
   /** Since the latest picture. */
   private int skippedSegmentCount;
 
+  private volatile long skippedPictureCount;
   private long waitedNs;
   private long frameWaitNs;
   private @Nullable TrackMonitor tracks;
@@ -198,6 +204,11 @@ final class Decoder implements AutoCloseable {
     return damage.isDamaged();
   }
 
+  /** Returns the number of {@link DecoderLog.SkippedPicture} events. */
+  long getSkippedPictureCount() {
+    return skippedPictureCount;
+  }
+
   /**
    * Returns whether a live input has failed because only a new connection can decode its tracks.
    */
@@ -225,6 +236,11 @@ final class Decoder implements AutoCloseable {
 
   CaptionQueue getCaptions() {
     return captions;
+  }
+
+  /** Declares that the latest frame repeats an earlier one. */
+  void discardCaptions() {
+    decideCaptions(/* kept= */ false);
   }
 
   SourceDescription getSource() {
@@ -270,6 +286,7 @@ final class Decoder implements AutoCloseable {
    */
   @Nullable Frame readFrame() throws IOException {
     frameWaitNs = 0;
+    decideCaptions(/* kept= */ true);
     try {
       Frame frame = overlap.pollPicture();
       while (frame == null && (part != null || startPart())) {
@@ -279,6 +296,7 @@ final class Decoder implements AutoCloseable {
         exhausted = true;
         ended = true;
       }
+      captionsUndecided = frame != null && frame.event() instanceof DecoderLog.Picture;
       return frame;
     } catch (IOException e) {
       ended = true;
@@ -302,6 +320,13 @@ final class Decoder implements AutoCloseable {
     return premature || parts.isTruncated();
   }
 
+  private void decideCaptions(boolean kept) {
+    if (captionsUndecided) {
+      captionsUndecided = false;
+      captionFilter.addDecision(kept);
+    }
+  }
+
   /** Handles one event, and returns the frame that is due after it, if any. */
   private @Nullable Frame readPartFrame(Part current, DecoderProcess decoder) throws IOException {
     DecoderLog.Event event = takeEvent(decoder);
@@ -319,7 +344,9 @@ final class Decoder implements AutoCloseable {
       return frame;
     }
     current.releaseContent();
-    overlap.addPicture(frame, current.getCutUs());
+    if (!overlap.addPicture(frame, current.getCutUs())) {
+      captionFilter.addDecision(/* kept= */ false);
+    }
     return overlap.pollPicture();
   }
 
@@ -371,7 +398,9 @@ final class Decoder implements AutoCloseable {
     if (closed) {
       return false;
     }
-    DecoderProcess started = new DecoderProcess(partInput, format, next.openContent(), captions);
+    captionFilter = new CaptionFilter(captions);
+    DecoderProcess started =
+        new DecoderProcess(partInput, format, next.openContent(), captionFilter);
     process = started;
     part = next;
     limitProcess();
@@ -451,7 +480,10 @@ final class Decoder implements AutoCloseable {
     if (event instanceof DecoderLog.FragmentHeader) {
       return new byte[0];
     }
-    if (event instanceof DecoderLog.Opened opened) {
+    if (event instanceof DecoderLog.SkippedPicture) {
+      skippedPictureCount++;
+      captionFilter.repeatDecision();
+    } else if (event instanceof DecoderLog.Opened opened) {
       handleOpening(opened.source(), current, decoder);
     } else if (event instanceof DecoderLog.UnusableAudio
         && stallTimeout != null

@@ -97,6 +97,9 @@ final class DecoderLog {
   /** A video decoder initialises itself, as that of MPEG-2 does for another aspect ratio. */
   private static final String DECODER_START = " chosen by get_format().";
 
+  /** Ends the report of the {@code select} filter on a picture that it removes. */
+  private static final String SKIPPED_PICTURE = " -> select:0.000000 select_out:";
+
   private static final String MPEG2_CONTEXT = "[mpeg2video @ ";
   private static final String HTTP_REQUEST = "[debug] request: GET ";
   private static final String MISSING_DASH_SEGMENT = "[warning] Failed to open fragment";
@@ -160,6 +163,9 @@ final class DecoderLog {
           1e6 / (framesPerSecond >= 1 ? framesPerSecond : VideoFormat.BASE_FRAMES_PER_SECOND));
     }
   }
+
+  /** A picture was decoded, but follows its predecessor too closely to be published. */
+  record SkippedPicture() implements Event {}
 
   /** The next samples of raw audio. */
   record Sound(long timestampUs, int sampleCount) implements Event {}
@@ -299,6 +305,9 @@ final class DecoderLog {
     } else if (line.contains(DECODER_START)) {
       resized |= decoderStarted;
       decoderStarted = true;
+    }
+    if (line.contains(SKIPPED_PICTURE)) {
+      listener.accept(new SkippedPicture());
     }
     for (Matcher token = TOKEN.matcher(line); token.find(); ) {
       parseToken(token);

@@ -48,7 +48,7 @@ final class DecoderProcess implements AutoCloseable {
 
   /** Copies {@code content} to the standard input, and closes it with the process. */
   DecoderProcess(
-      Input input, VideoFormat format, @Nullable InputStream content, CaptionQueue captions)
+      Input input, VideoFormat format, @Nullable InputStream content, CaptionFilter captions)
       throws IOException {
     this.input = input;
     this.content = content;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class FlvDemuxer implements Demuxer {
   private static final int SCRIPT = 18;
   private static final int AAC_FORMAT = 10;
-  private static final int EXTENDED_AUDIO_FORMAT = 9;
+  static final int EXTENDED_AUDIO_FORMAT = 9;
   private static final int KEY_FRAME = 1;
   private static final int COMMAND_FRAME = 5;
 
@@ -22,7 +22,7 @@ final class FlvDemuxer implements Demuxer {
   private static final List<Integer> TYPED_CODEC_IDS = List.of(7, 9, 12);
 
   private static final int SEQUENCE_START = 0;
-  private static final int CODED_FRAMES = 1;
+  static final int CODED_FRAMES = 1;
   private static final int CODED_FRAMES_WITHOUT_OFFSET = 3;
   private static final int METADATA = 4;
 
@@ -81,7 +81,10 @@ final class FlvDemuxer implements Demuxer {
       } else {
         byte[] body = new byte[fields.getInt(0) & 0xffffff];
         stream.readFully(body);
-        readTag(type, FlvWriter.readTimestampMs(fields, 0), body, sink);
+        byte[] selected = type == FlvWriter.AUDIO ? selectAudio(body) : body;
+        if (selected != null) {
+          readTag(type, FlvWriter.readTimestampMs(fields, 0), selected, sink);
+        }
         stream.skipNBytes(Integer.BYTES);
       }
     }
@@ -99,11 +102,17 @@ final class FlvDemuxer implements Demuxer {
 
   @Override
   public boolean expectsAudio() {
-    return audioDeclared && selectsAudio();
+    // The header declares only the first track.
+    return input.audioTrack() > 1
+        ? configurationsByType.containsKey(FlvWriter.AUDIO)
+        : audioDeclared && !input.isMuted();
   }
 
-  private boolean selectsAudio() {
-    return !input.isMuted() && input.audioTrack() <= 1;
+  /** Returns the body of a tag that has only the selected track, or null. */
+  private byte @Nullable [] selectAudio(byte[] body) {
+    return input.isMuted()
+        ? null
+        : MultitrackAudio.extractTrack(body, Math.max(0, input.audioTrack() - 1));
   }
 
   private void readTag(int type, int timestampMs, byte[] body, PacketSink sink) throws IOException {
@@ -117,7 +126,7 @@ final class FlvDemuxer implements Demuxer {
     boolean typed = video ? TYPED_CODEC_IDS.contains(flags & 0xf) : flags >> 4 == AAC_FORMAT;
     // Some encoders announce AAC with an empty sequence header, which declares nothing.
     int minBytes = enhanced || (typed && video) ? 6 : typed ? 3 : 2;
-    if (body.length < minBytes || !(video || selectsAudio())) {
+    if (body.length < minBytes) {
       return;
     }
     int packetType = enhanced ? flags & 0xf : typed ? body[1] : CODED_FRAMES;

@@ -25,6 +25,12 @@ final class LiveHlsSource implements Source {
   private static final int START_SEGMENT_COUNT = 3;
 
   private static final long MIN_RELOAD_INTERVAL_NS = 100_000_000;
+  private static final long RETRY_INTERVAL_NS = 250_000_000;
+
+  /** Also applies after a client error, such as an expired token, which a reconnection may cure. */
+  private static final long MIN_RETRY_TIMEOUT_NS = 2_000_000_000;
+
+  private static final String CLIENT_ERROR = "Server returned 4";
 
   private final Input input;
   private final String playlistUrl;
@@ -32,6 +38,12 @@ final class LiveHlsSource implements Source {
   private final Queue<Segment> segments = new ArrayDeque<>();
   private long nextSequenceNumber = -1;
   private long reloadNs;
+  private long playlistDurationNs;
+
+  /** The consecutive failures of the playlist's requests. */
+  private int failureCount;
+
+  private long firstFailureNs;
   private boolean playlistEnded;
   private String mapTag = "";
   private byte[] map = new byte[0];
@@ -145,6 +157,7 @@ final class LiveHlsSource implements Source {
         nextSequenceNumber = segment.sequenceNumber() + 1;
       }
     }
+    playlistDurationNs = 1000 * listed.stream().mapToLong(Segment::durationUs).sum();
     playlistEnded = HlsSplitter.hasEndTag(playlist);
     long intervalNs = listed.isEmpty() ? 0 : 1000 * listed.get(listed.size() - 1).durationUs();
     reloadNs =
@@ -155,12 +168,31 @@ final class LiveHlsSource implements Source {
   private @Nullable Segment peekSegment() throws IOException {
     while (segments.isEmpty() && !playlistEnded && !closed) {
       Pacer.sleepUntil(reloadNs);
-      long requestNs = System.nanoTime();
       if (!closed) {
-        addSegments(Manifest.fetchManifest(input, playlistUrl), requestNs);
+        reloadPlaylist();
       }
     }
     return closed ? null : segments.peek();
+  }
+
+  /** Repeats a failed request while the next segment may still be listed. */
+  private void reloadPlaylist() throws IOException {
+    long requestNs = System.nanoTime();
+    Manifest playlist;
+    try {
+      playlist = Manifest.fetchManifest(input, playlistUrl);
+    } catch (InvalidVideoException e) {
+      firstFailureNs = failureCount++ == 0 ? requestNs : firstFailureNs;
+      boolean clientError = String.valueOf(e.getMessage()).contains(CLIENT_ERROR);
+      long timeoutNs = Math.max(MIN_RETRY_TIMEOUT_NS, clientError ? 0 : playlistDurationNs);
+      if (System.nanoTime() - firstFailureNs > timeoutNs) {
+        throw e;
+      }
+      reloadNs = requestNs + RETRY_INTERVAL_NS;
+      return;
+    }
+    failureCount = 0;
+    addSegments(playlist, requestNs);
   }
 
   /**

@@ -26,8 +26,11 @@ final class OverlapFilter {
   private long latestReadyUs = DecoderLog.NO_TIMESTAMP;
   private long resumeUs = DecoderLog.NO_TIMESTAMP;
 
-  /** {@code cutUs} is that of the picture's part, as far as it is known. */
-  void addPicture(Decoder.Frame picture, long cutUs) {
+  /**
+   * {@code cutUs} is that of the picture's part, as far as it is known. Returns false if the
+   * previous part has had the picture.
+   */
+  boolean addPicture(Decoder.Frame picture, long cutUs) {
     long timestampUs = getTimestampUs(picture);
     boolean timed = timestampUs != DecoderLog.NO_TIMESTAMP;
     long stepUs =
@@ -37,7 +40,7 @@ final class OverlapFilter {
     if (resumeUs != DecoderLog.NO_TIMESTAMP
         && stepUs > -MAX_REORDERING_US
         && (!timed || subtractUs(timestampUs, resumeUs) < -MAX_ROUNDING_ERROR_US)) {
-      return;
+      return false;
     }
     resumeUs = DecoderLog.NO_TIMESTAMP;
     if (stepUs < 0 || held.size() == MAX_HELD_PICTURE_COUNT) {
@@ -47,6 +50,7 @@ final class OverlapFilter {
     if (!followsCut(timestampUs, cutUs)) {
       releasePictures();
     }
+    return true;
   }
 
   void endPart(long cutUs) {

@@ -193,7 +193,10 @@ final class Pipeline implements AutoCloseable {
   /** Returns, after the last chunk of a recording, the error if the chunks lack a part of it. */
   @Nullable String findLoss() throws IOException {
     return completeness.findLoss(
-        parts.listRecordedParts(), synchroniser.getDiscardedSoundUs(), decoder.isDamaged());
+        parts.listRecordedParts(),
+        synchroniser.getDiscardedSoundUs(),
+        decoder.isDamaged(),
+        decoder.getSkippedPictureCount());
   }
 
   /** Returns what the chunks lack of a live input, beyond the {@link RepeatFilter}'s count. */
@@ -302,6 +305,7 @@ final class Pipeline implements AutoCloseable {
       handleWait(frame.waitedUs());
       sourceWaitUs += soundUs > 0 ? frame.waitedUs() : 0;
       if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
+        decoder.discardCaptions();
         continue;
       }
       if (frame.event() instanceof DecoderLog.Picture picture) {
@@ -317,6 +321,8 @@ final class Pipeline implements AutoCloseable {
         } else if (!decoder.getSource().isSegmented()
             || repeatFilter.admitPicture(picture.timestampUs(), frame.bytes())) {
           addPicture(picture, frame.bytes(), picture.timestampUs());
+        } else {
+          decoder.discardCaptions();
         }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
         long durationUs = sound.sampleCount() * 1_000_000L / Packager.SAMPLE_RATE;

@@ -1,9 +1,11 @@
 package org.gareplay.server.ingest;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -51,11 +53,11 @@ final class RtpConnection implements ByteConnection {
     InputUrl url = input.url().startsWith("rtp://") ? InputUrl.parseUrl(input.url()) : null;
     return url != null
         && input.findFormat() == null
-        && !url.isMulticast()
         && url.getPort(0) > 0
         && url.getPort(0) < 0xffff
-        && List.of("localport", "localrtpport", "localrtcpport", "sources", "block").stream()
-            .allMatch(name -> url.getParameter(name) == null);
+        && List.of("localport", "localrtpport", "localrtcpport", "block").stream()
+            .allMatch(name -> url.getParameter(name) == null)
+        && (url.isMulticast() || url.getParameter("sources") == null);
   }
 
   @Override
@@ -92,8 +94,12 @@ final class RtpConnection implements ByteConnection {
     bound = true;
     try {
       DatagramChannel media = bindSocket(url.getPort(0));
-      // A sender with a connected socket would fail if its RTCP met a closed port.
-      bindSocket(url.getPort(0) + 1);
+      if (url.isMulticast()) {
+        joinGroup(media);
+      } else {
+        // A sender with a connected socket would fail if its RTCP met a closed port.
+        bindSocket(url.getPort(0) + 1);
+      }
       media.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
       ByteBuffer datagram = ByteBuffer.allocate(MAX_DATAGRAM_BYTES);
       packets.startProducer(
@@ -116,7 +122,51 @@ final class RtpConnection implements ByteConnection {
             ? DatagramChannel.open(StandardProtocolFamily.INET)
             : DatagramChannel.open();
     sockets.add(socket);
+    if (address.isMulticastAddress()) {
+      socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+    }
     return socket.bind(new InetSocketAddress(address, port));
+  }
+
+  /** Applies the parameters {@code localaddr} and {@code sources} as ffmpeg does. */
+  private void joinGroup(DatagramChannel socket) throws IOException {
+    InetAddress group = InetAddress.getByName(url.getHost());
+    String sources = url.getParameter("sources");
+    if (sources == null) {
+      // Without an interface, the system takes that of the group's route.
+      socket
+          .socket()
+          .joinGroup(
+              new InetSocketAddress(group, 0),
+              url.getParameter("localaddr") == null ? null : findInterface(group));
+      return;
+    }
+    for (String source : sources.split(",", -1)) {
+      InetAddress sender = InetAddress.getByName(source);
+      if (sender.getClass() != group.getClass()
+          || sender.isMulticastAddress()
+          || sender.isAnyLocalAddress()) {
+        throw new IOException("sources has " + source + ", which cannot send to this group");
+      }
+      socket.join(group, findInterface(group), sender);
+    }
+  }
+
+  private NetworkInterface findInterface(InetAddress group) throws IOException {
+    String localAddress = url.getParameter("localaddr");
+    try (DatagramSocket route = new DatagramSocket()) {
+      if (localAddress == null) {
+        // This looks up the route, and sends nothing.
+        route.connect(new InetSocketAddress(group, url.getPort(0)));
+      }
+      NetworkInterface found =
+          NetworkInterface.getByInetAddress(
+              localAddress == null ? route.getLocalAddress() : InetAddress.getByName(localAddress));
+      if (found == null) {
+        throw new IOException("set localaddr to the address of an interface");
+      }
+      return found;
+    }
   }
 
   /** Queues a packet or skips a gap. Returns false at the end of the bytes. */

@@ -89,6 +89,12 @@ record VideoProbe(
         videos.get(videoIndex), videoIndex, filterStreams(streams, "audio"), format);
   }
 
+  /** Returns {@code input} with its main video track, for MP4 at a URL that accepts ranges. */
+  static Input selectMainVideo(Input input) throws IOException {
+    boolean several = filterStreams(listStreams(input, runProbe(input)), "video").size() > 1;
+    return several ? input.withVideo(Input.VIDEO_PREFIX + chooseVideo(input)) : input;
+  }
+
   static JsonNode runProbe(Input input) throws IOException {
     return runProbe(input, line -> {});
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.gareplay.media.Captions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,27 +33,50 @@ class CaptionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 60})
   void keepsTheCaptionsOfTheLastPictures(int pictureCount) throws IOException {
+    Path file = directory.resolve("source.m2v");
+    String expectedTriplets = createCaptionedVideo(file, pictureCount, Captions.MAX_TRIPLET_COUNT);
+
+    assertThat(transcodeTriplets(file)).isEqualTo(expectedTriplets);
+  }
+
+  /** The sound starts after the wait for it, within a group of pictures that is decoded twice. */
+  @Test
+  void keepsEachCaptionOnceAtALateAudioTrack() throws IOException {
+    Path video = directory.resolve("source.m2v");
+    String expectedTriplets = createCaptionedVideo(video, 210, 1);
     Path file =
         TestVideos.createVideo(
-            directory.resolve("source.m2v"),
-            "-f lavfi -i testsrc2=s=160x90:r=30 -c:v mpeg2video -frames:v " + pictureCount);
+            directory.resolve("source.ts"),
+            "-fflags genpts -i %s -itsoffset 6.3 -f lavfi -i sine=d=0.5 -c:v copy -max_interleave_delta 1"
+                .formatted(video));
+
+    assertThat(transcodeTriplets(file)).isEqualTo(expectedTriplets);
+  }
+
+  /** Returns all triplets, of which each picture has {@code tripletCount}. */
+  private static String createCaptionedVideo(Path file, int pictureCount, int tripletCount)
+      throws IOException {
+    TestVideos.createVideo(
+        file, "-f lavfi -i testsrc2=s=160x90:r=30 -c:v mpeg2video -g 30 -frames:v " + pictureCount);
     String[] pieces = Files.readString(file, ISO_8859_1).split("(?=" + FIRST_SLICE + ")", -1);
-    StringBuilder expectedTriplets = new StringBuilder();
+    StringBuilder allTriplets = new StringBuilder();
     for (int index = 0; index < pictureCount; index++) {
-      String triplets = ("\u00fcA" + (char) ('A' + index)).repeat(Captions.MAX_TRIPLET_COUNT);
-      pieces[index] += "\0\0\1\u00b2GA94\3_\u00ff" + triplets + "\u00ff";
-      expectedTriplets.append(triplets);
+      String triplets =
+          ("\u00fc" + (char) ('A' + index / 60) + (char) ('A' + index % 60)).repeat(tripletCount);
+      pieces[index] +=
+          "\0\0\1\u00b2GA94\3" + (char) (0x40 | tripletCount) + "\u00ff" + triplets + "\u00ff";
+      allTriplets.append(triplets);
     }
     Files.writeString(file, String.join("", pieces), ISO_8859_1);
+    return allTriplets.toString();
+  }
 
-    Recording recording = Transcoder.transcodeFile(file, TestVideos.SMALL_FORMAT, 2);
-
-    assertThat(
-            MESSAGE
-                .matcher(new String(recording.toMp4(), ISO_8859_1))
-                .results()
-                .map(message -> message.group(1))
-                .collect(Collectors.joining()))
-        .isEqualTo(expectedTriplets.toString());
+  private static String transcodeTriplets(Path file) throws IOException {
+    Recording recording = Transcoder.transcodeFile(file, TestVideos.SMALL_FORMAT, 4);
+    return MESSAGE
+        .matcher(new String(recording.toMp4(), ISO_8859_1))
+        .results()
+        .map(message -> message.group(1))
+        .collect(Collectors.joining());
   }
 }

@@ -154,10 +154,13 @@ class CompletenessTest {
             "-f lavfi -i color=%s -i %s -map 0 -map 1 -c copy -c:v:0 mjpeg -f %s"
                 .formatted(thumbnail, createFile(1, "-f mp4"), muxer));
 
-    for (Recording recording :
-        List.of(TestVideos.normaliseUpload(file), TestVideos.publishRecording(file.toString()))) {
-      assertThat(NumberedVideo.readFrameIndexes(TestVideos.saveRecording(directory, recording)))
-          .containsSubsequence(IntStream.range(0, 30).boxed().toList());
+    try (TestFileServer server = new TestFileServer(directory)) {
+      String location = muxer.equals("mp4") ? server.getUrl(file) : file.toString();
+      for (Recording recording :
+          List.of(TestVideos.normaliseUpload(file), TestVideos.publishRecording(location))) {
+        assertThat(NumberedVideo.readFrameIndexes(TestVideos.saveRecording(directory, recording)))
+            .containsSubsequence(IntStream.range(0, 30).boxed().toList());
+      }
     }
   }
 
@@ -166,6 +169,8 @@ class CompletenessTest {
   @ValueSource(
       strings = {
         "-r 240 -f mp4",
+        "-vf fps=120,select=lt(mod(n\\,12)\\,4) -fps_mode vfr -f mp4",
+        "-vf fps=240,select=lt(mod(n\\,24)\\,4) -fps_mode vfr -bf 3 -f matroska",
         "-map 0 -map 1 -map 0 -map 1 -f mp4",
         "-output_ts_offset -0.7 -f mov",
         "-intra-refresh 1 -g 15 -bsf:v noise=drop=lt(n\\,12) -f mpegts",

@@ -43,6 +43,28 @@ class DemuxerTest {
         .isEqualTo(sequenceStart);
   }
 
+  /** The layouts are OneTrack, ManyTracks and ManyTracksManyCodecs. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "95016d70346101bbbb",
+        "95116d70346100000001aa01000002bbbb02000001cc",
+        "95214f70757300000001aa6d70346101000002bbbb"
+      })
+  void selectsAnAudioTrackOfEnhancedRtmp(String body) throws IOException {
+    ByteArrayOutputStream flv = new ByteArrayOutputStream();
+    flv.write(FlvWriter.createHeader(true));
+    flv.write(FlvWriter.createTag(FlvWriter.AUDIO, 0, HexFormat.of().parseHex("af01aaaa")));
+    flv.write(FlvWriter.createTag(FlvWriter.AUDIO, 0, HexFormat.of().parseHex(body)));
+    Demuxer demuxer = new FlvDemuxer(INPUT.withAudioTrack(2, AudioChannels.AUTOMATIC), 59_027);
+
+    assertThat(listPackets(demuxer, flv.toByteArray()))
+        .singleElement()
+        .extracting(Demuxer.Packet::bytes)
+        .isEqualTo(FlvWriter.createTag(FlvWriter.AUDIO, 0, HexFormat.of().parseHex("af01bbbb")));
+    assertThat(demuxer.expectsAudio()).isTrue();
+  }
+
   /** Each trial overwrites 30 bytes, mostly among the headers at the start. */
   @ParameterizedTest
   @ValueSource(strings = {"mpegts", "vob -c:a ac3", "mpeg -c:a mp2", "flv"})

@@ -37,6 +37,9 @@ class LiveHlsTest {
 
   private String interruptedName = "";
 
+  /** The index of the playlist's request that gets 503, or -1. */
+  private int failedRequestIndex = -1;
+
   @ParameterizedTest
   @CsvSource({
     "-c:a ac3,''",
@@ -147,6 +150,17 @@ class LiveHlsTest {
   }
 
   @Test
+  void requestsAnUnavailablePlaylistAgain() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      Files.write(directory.resolve(index + ".ts"), createTransportStream(index, ""));
+      entries.add(SEGMENT_TAG + index + ".ts\n");
+    }
+    failedRequestIndex = 5;
+
+    checkPlaylist("live.m3u8");
+  }
+
+  @Test
   void countsAnUnavailableSegmentBeforeARestartOfTheTimestamps() throws IOException {
     Files.write(directory.resolve("0.ts"), createTransportStream(0, ""));
     Path file =
@@ -236,7 +250,11 @@ class LiveHlsTest {
           if (!path.equals("live.m3u8")) {
             return Files.readAllBytes(directory.resolve(path));
           }
-          int count = 1 + requestCount.getAndIncrement() / 2;
+          int requestIndex = requestCount.getAndIncrement();
+          if (requestIndex == failedRequestIndex) {
+            return null;
+          }
+          int count = 1 + requestIndex / 2;
           return ("#EXTM3U\n#EXT-X-TARGETDURATION:1\n"
                   + String.join("", entries.subList(0, Math.min(3, count)))
                   + (count > 3 ? "#EXT-X-ENDLIST\n" : ""))
