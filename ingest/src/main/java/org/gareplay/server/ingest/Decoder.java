@@ -88,7 +88,7 @@ final class Decoder implements AutoCloseable {
   /** Since the latest picture. */
   private int skippedSegmentCount;
 
-  private volatile long skippedPictureCount;
+  private final AtomicLong skippedPictureCount = new AtomicLong();
   private long waitedNs;
   private long frameWaitNs;
   private @Nullable TrackMonitor tracks;
@@ -206,7 +206,7 @@ final class Decoder implements AutoCloseable {
 
   /** Returns the number of {@link DecoderLog.SkippedPicture} events. */
   long getSkippedPictureCount() {
-    return skippedPictureCount;
+    return skippedPictureCount.get();
   }
 
   /**
@@ -481,7 +481,7 @@ final class Decoder implements AutoCloseable {
       return new byte[0];
     }
     if (event instanceof DecoderLog.SkippedPicture) {
-      skippedPictureCount++;
+      skippedPictureCount.incrementAndGet();
       captionFilter.repeatDecision();
     } else if (event instanceof DecoderLog.Opened opened) {
       handleOpening(opened.source(), current, decoder);

@@ -95,17 +95,19 @@ class EditListCheckTest {
     for (int offset = 0; offset < boxes.limit(); offset += boxes.getInt(offset)) {
       byte[] payload = new byte[boxes.getInt(offset) - 8];
       boxes.get(offset + 8, payload);
+      byte[] type = new byte[4];
+      boxes.get(offset + 4, type);
       ByteBuffer fields = ByteBuffer.wrap(payload);
       int headerOffset = new String(payload, StandardCharsets.ISO_8859_1).indexOf("mdhd");
       byte[] replaced =
-          switch (new String(boxes.array(), offset + 4, 4, StandardCharsets.ISO_8859_1)) {
+          switch (new String(type, StandardCharsets.ISO_8859_1)) {
             case "moov", "edts" -> replaceEdits(fields, edits, timescale);
             case "trak" -> replaceEdits(fields, edits, fields.getInt(headerOffset + 16));
             case "elst" -> encodeEdits(edits, timescale, fields.getInt(payload.length - 8));
             default -> payload;
           };
       output.writeBytes(ByteBuffer.allocate(4).putInt(replaced.length + 8).array());
-      output.write(boxes.array(), offset + 4, 4);
+      output.writeBytes(type);
       output.writeBytes(replaced);
     }
     return output.toByteArray();
