@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that hit a stand-in, a head beside its stand-in, or a head that returns. */
 class LostStandInTest {
@@ -73,6 +74,23 @@ class LostStandInTest {
     lost.forEach(fault);
 
     network.runUntil(() -> countNewHeads(lost) == 2, SECOND_US);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The edge cannot tell an outage of 200 ms from a burst of loss or an idle channel.")
+  void shouldReplaceStandInWhoseReceiverFailsBrieflyAsItIsDismissed() {
+    TestPhone head = startLoneHead(6);
+    List<TestPhone> senders = new ArrayList<>(startStandIn(head));
+    senders.remove(head);
+    network.runUntil(() -> !edge.removals.isEmpty(), 3 * SECOND_US);
+    senders.get(0).receiveFilter = frame -> false;
+    network.runFor(200_000);
+    senders.get(0).receiveFilter = frame -> true;
+    assertThat(network.listHeads()).containsExactly(head);
+
+    network.runUntil(() -> network.listHeads().size() == 2, SECOND_US - 200_000);
+    network.runUntil(() -> network.listHeads().size() == 1, 3 * SECOND_US);
   }
 
   @Test
