@@ -96,15 +96,8 @@ final class TransferRoutes {
     }
     String title = Names.checkTitle(Objects.requireNonNullElse(request.title(), "").strip());
     int phoneId = ApiRouter.getPhoneId(context);
-    String hash =
-        Sha256.hashBytes((phoneId + " " + key).getBytes(StandardCharsets.UTF_8)).toString();
-    String name = "upload-" + hash.substring(0, NAME_DIGIT_COUNT);
-    // The name of an upload that was deleted before its acceptance is free again.
-    boolean known =
-        replica.queryMatch(
-            match ->
-                match.getUploads().findUpload(name) != null
-                    || match.getCatalogue().findClip(name) != null);
+    String name = replica.queryMatch(match -> chooseName(match, phoneId + " " + key));
+    boolean known = replica.queryMatch(match -> findUpload(match, name, phoneId)).isPresent();
     if (!known) {
       admission.admitUpload(context, sizeBytes);
       replica.executeCommand(
@@ -127,6 +120,20 @@ final class TransferRoutes {
       admission.admitPiece(context, name);
     }
     context.json(upload);
+  }
+
+  /** A key whose upload was deleted or replaced before its acceptance gets the next name. */
+  private static String chooseName(MatchState match, String ticketAndKey) {
+    for (int useCount = 0; ; useCount++) {
+      String text = useCount == 0 ? ticketAndKey : ticketAndKey + " " + useCount;
+      String hash = Sha256.hashBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
+      String name = "upload-" + hash.substring(0, NAME_DIGIT_COUNT);
+      if (match.getUploads().findStart(name) == null
+          || match.getUploads().findUpload(name) != null
+          || match.getCatalogue().findClip(name) != null) {
+        return name;
+      }
+    }
   }
 
   private void receivePiece(Context context) throws IOException {

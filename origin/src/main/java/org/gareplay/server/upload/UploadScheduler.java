@@ -120,6 +120,11 @@ final class UploadScheduler implements UploadDispatcher.Host, AutoCloseable {
   }
 
   @Override
+  public boolean isLagging() {
+    return replica.isLagging();
+  }
+
+  @Override
   public CompletableFuture<CommandResult> submitCommand(Command command) {
     return replica.submitCommand(command);
   }
@@ -131,8 +136,8 @@ final class UploadScheduler implements UploadDispatcher.Host, AutoCloseable {
       return;
     }
     CompletableFuture<Void> released =
-        CompletableFuture.supplyAsync(() -> dispatcher.stopJobs(latestQueue), dispatcherThread)
-            .thenCompose(releases -> releases);
+        CompletableFuture.completedFuture(dispatcher)
+            .thenComposeAsync(stopped -> stopped.stopJobs(latestQueue), dispatcherThread);
     dispatcherThread.shutdown();
     try {
       try {

@@ -112,6 +112,21 @@ class FanUploadTest {
   }
 
   @Test
+  void shouldKeepADeletedTransfersPiecesOutOfTheNextUnderItsKey() throws Exception {
+    String name = startTransfer(0, fan, VIDEO.length).path("name").asText();
+    try (Socket delayed = openPiece(fan)) {
+      origins.requestJson(1, fan, "DELETE uploads/" + name, "");
+      startTransfer(1, fan, VIDEO.length);
+
+      delayed.getOutputStream().write(VIDEO, 1000, PIECE_BYTES - 1000);
+
+      assertThat(delayed.getInputStream().readNBytes(12)).asString().endsWith("409");
+    }
+    assertThat(startTransfer(1, fan, VIDEO.length).path("stored_bytes").asInt(-1)).isZero();
+    waitForState(2, name, "deleted");
+  }
+
+  @Test
   void shouldRefuseATruncatedFileAndDeleteIt() throws Exception {
     int sizeBytes = VIDEO.length * 3 / 4;
     String name = startTransfer(0, fan, sizeBytes).path("name").asText();

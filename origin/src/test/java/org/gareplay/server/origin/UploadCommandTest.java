@@ -101,6 +101,16 @@ class UploadCommandTest {
         .matches(entry -> entry.title().equals("Renamed") && entry.streamId() == 12);
   }
 
+  @Test
+  void shouldNotTakeADelayedRenewalOfTheCheckForANewClaim() {
+    advanceToStage(2);
+    executeCommand(new Command.ModerateClip(NAME, true));
+    UploadChange.Claim check = new UploadChange.Claim(NAME, 0, 0, 11);
+
+    assertThat(changeUpload(check.createRenewal())).isEqualTo(Status.CONFLICT);
+    assertThat(changeUpload(check)).isEqualTo(Status.CONFLICT);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void shouldLetOnlyTheSenderDeleteEveryFileAtEachStage(int stageIndex) {
@@ -131,15 +141,12 @@ class UploadCommandTest {
     assertThat(changeUpload(new UploadChange.Start("other", PHONE_ID, "", 1))).isEqualTo(Status.OK);
     assertFileCount(0);
 
-    storeOneByteUpload();
-    assertThat(changeUpload(new UploadChange.Start("other", PHONE_ID, "", 1)))
+    AddPiece whole = new AddPiece("other", UploadChange.RECORDING_ID, 0, 1, null);
+    executeCommand(
+        new Command.ChangeRecording(whole, Command.ChangeRecording.ANY_HOST, new byte[1]));
+    assertThat(changeUpload(new UploadChange.Start("third", PHONE_ID, "", 1)))
         .isEqualTo(Status.LIMIT_REACHED);
     assertFileCount(1);
-  }
-
-  private void storeOneByteUpload() {
-    changeUpload(new UploadChange.Start(NAME, PHONE_ID, "Goal", 1));
-    addPiece(0, 1, 1);
   }
 
   @Test

@@ -132,6 +132,38 @@ class UploadQueueTest {
   }
 
   @Test
+  void shouldTakeAnUploadFromAFollowerWhoseDiskHangs() {
+    transcoders.jobDurationMs = 60_000;
+    IntStream.range(0, 6).forEach(phoneId -> storeUpload("upload-" + phoneId, phoneId));
+    cluster.advanceMs(2000);
+    int followerId = (cluster.getLeaderId() + 1) % 3;
+    assertThat(countClaims(followerId)).isEqualTo(2);
+
+    cluster.nodes.get(followerId).syncHanging = true;
+    startUpload("other", 10, 1);
+    cluster.advanceMs(25_000);
+
+    assertThat(countClaims(followerId)).isZero();
+    assertThat(transcoders.jobs).as("the other jobs keep their claims").hasSize(6);
+  }
+
+  private long countClaims(int replicaId) {
+    return getMatch().getUploads().listUploads().stream()
+        .filter(upload -> upload.claim().replicaId() == replicaId)
+        .count();
+  }
+
+  @Test
+  void shouldNotReviveADeletedUploadForDelayedRequests() {
+    startUpload(NAME, 0, 1);
+    executeCommand(new Command.DeleteUpload(NAME, 0));
+
+    startUpload(NAME, 0, 1);
+
+    assertThat(addPiece(NAME, 1)).isEqualTo(Status.CONFLICT);
+  }
+
+  @Test
   void shouldStopTheJobOfADeletedUploadAndStoreNothingOfIt() {
     storeUpload(NAME, 0);
     cluster.advanceMs(500);

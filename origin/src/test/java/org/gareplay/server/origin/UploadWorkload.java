@@ -3,10 +3,12 @@ package org.gareplay.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.server.origin.VirtualTranscoders.Outcome;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
@@ -148,6 +150,7 @@ final class UploadWorkload {
     for (int id = 0; id < 3; id++) {
       MatchState match = cluster.getOrigin(id).getMatch();
       fans.forEach(fan -> assertUpload(match, fan));
+      assertDeletedFilesAreGone(id);
       Set<Integer> clipStreamIds =
           match.getCatalogue().listClips(Clip::isOpen).stream()
               .map(clip -> clip.content().streamId())
@@ -157,6 +160,20 @@ final class UploadWorkload {
           .as("the jobs whose segments remain without a clip")
           .allMatch(
               streamId -> clipStreamIds.contains(streamId) || match.getSegmentCount(streamId) == 0);
+    }
+  }
+
+  /** A piece's file holds its bytes as they are, also if no entry names it. */
+  private void assertDeletedFilesAreGone(int replicaId) {
+    SimulatedDisk disk = cluster.nodes.get(replicaId).disk;
+    for (String file : cluster.listSegmentFiles(replicaId)) {
+      int sizeBytes = (int) disk.getSize(file);
+      if (sizeBytes >= SIZE_BYTES && sizeBytes < SIZE_BYTES + 100) {
+        byte[] piece = disk.readBytes(file, sizeBytes - SIZE_BYTES, SIZE_BYTES);
+        assertThat(fans)
+            .as("the deleted uploads in %s of replica %d", file, replicaId)
+            .noneMatch(fan -> fan.deleted && Arrays.equals(fan.bytes, piece));
+      }
     }
   }
 

@@ -108,6 +108,11 @@ final class VirtualTranscoders {
     }
 
     @Override
+    public boolean isLagging() {
+      return origin.isLagging();
+    }
+
+    @Override
     public CompletableFuture<CommandResult> submitCommand(Command command) {
       CompletableFuture<CommandResult> result = new CompletableFuture<>();
       origin.submitCommand(node.getLocalUs(), command, result::complete);

@@ -47,12 +47,18 @@ public sealed interface UploadChange extends RecordingChange {
   /**
    * Gives the upload's transcoding to one replica, which stores its segments as {@code streamId}.
    *
-   * @param previousStreamId 0, or up to entry version 5 that of the claim that this one replaces
+   * @param previousStreamId 0 in an entry, or up to version 5 that of the claim that this one
+   *     replaces
    * @param replicaId {@link #NO_REPLICA} for no claim, with which those versions release one
    */
   record Claim(String clipName, int previousStreamId, int replicaId, int streamId)
       implements UploadChange {
     public static final int NO_REPLICA = -1;
+
+    /** Returns the request that keeps this claim alive. It never becomes an entry. */
+    public Claim createRenewal() {
+      return new Claim(clipName, streamId, replicaId, streamId);
+    }
 
     @Override
     public void writeTo(WireWriter writer) {

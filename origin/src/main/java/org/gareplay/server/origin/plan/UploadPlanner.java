@@ -68,8 +68,9 @@ public final class UploadPlanner {
     return planned;
   }
 
+  /** No name is used twice, so a delayed request cannot enter or revive an upload. */
   private @Nullable UploadChange planStart(UploadChange.Start start) {
-    if (uploads.findUpload(start.clipName()) != null
+    if (uploads.findStart(start.clipName()) != null
         || state.getCatalogue().findClip(start.clipName()) != null) {
       return null;
     }
@@ -78,15 +79,23 @@ public final class UploadPlanner {
     return start;
   }
 
-  private UploadChange planClaim(UploadChange.Claim claim) {
+  private @Nullable UploadChange planClaim(UploadChange.Claim claim) {
+    if (claim.previousStreamId() != 0) {
+      getClaimedUpload(claim.clipName(), claim.streamId());
+      timeouts.markClaimRenewed(claim.clipName());
+      return null;
+    }
     FanUpload upload = uploads.findUpload(claim.clipName());
     if (upload == null
         || !upload.needsTranscoder()
         || upload.isClaimed()
-        || claim.previousStreamId() != 0
+        // A release deletes the stream's segments.
+        || state.isPublic(claim.streamId())
+        || state.getSegmentCount(claim.streamId()) > 0
         || timeouts.getIdleMs(claim.clipName()) < upload.getRetryDelayMs()) {
       throw createChangedError(claim.clipName());
     }
+    timeouts.markClaimRenewed(claim.clipName());
     return claim;
   }
 

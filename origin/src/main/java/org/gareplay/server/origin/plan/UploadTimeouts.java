@@ -25,6 +25,9 @@ final class UploadTimeouts {
 
   private static final long REPLICA_TIMEOUT_MS = 2000;
 
+  /** A replica whose disk hangs, or that cannot send commands, is heard but renews no claim. */
+  private static final long RENEWAL_TIMEOUT_MS = 15_000;
+
   /** An operator's upload fails if a command or its barrier takes 10 s. */
   private static final long SEGMENT_TIMEOUT_MS = 30_000;
 
@@ -36,6 +39,7 @@ final class UploadTimeouts {
 
   // An absent key stands for the start of the leadership.
   private final Map<String, Long> activeAtMsByName = new HashMap<>();
+  private final Map<String, Long> renewedAtMsByName = new HashMap<>();
   private final Map<Integer, Long> activeAtMsByStreamId = new HashMap<>();
   private final Map<Integer, Long> heardAtMsByReplicaId = new HashMap<>();
   private long nextCheckMs;
@@ -48,6 +52,7 @@ final class UploadTimeouts {
 
   void onLeadershipChanged() {
     activeAtMsByName.clear();
+    renewedAtMsByName.clear();
     activeAtMsByStreamId.clear();
     heardAtMsByReplicaId.clear();
     nextCheckMs = 0;
@@ -55,6 +60,10 @@ final class UploadTimeouts {
 
   void markUploadActive(String name) {
     activeAtMsByName.put(name, getServedMs());
+  }
+
+  void markClaimRenewed(String name) {
+    renewedAtMsByName.put(name, getServedMs());
   }
 
   void markStreamActive(int streamId) {
@@ -78,9 +87,9 @@ final class UploadTimeouts {
         .forEach(id -> heardAtMsByReplicaId.put(id, getServedMs()));
     nextCheckMs = getServedMs() + CHECK_INTERVAL_MS;
     List<FanUpload> uploads = state.getUploads().listUploads();
-    activeAtMsByName
-        .keySet()
-        .retainAll(uploads.stream().map(FanUpload::getName).collect(Collectors.toSet()));
+    Set<String> names = uploads.stream().map(FanUpload::getName).collect(Collectors.toSet());
+    activeAtMsByName.keySet().retainAll(names);
+    renewedAtMsByName.keySet().retainAll(names);
     for (FanUpload upload : uploads) {
       UploadChange change = findTimeout(upload);
       if (change != null) {
@@ -101,7 +110,9 @@ final class UploadTimeouts {
     }
     UploadChange.Claim claim = upload.claim();
     boolean lost = getElapsedMs(heardAtMsByReplicaId, claim.replicaId()) > REPLICA_TIMEOUT_MS;
-    if (!lost && getIdleMs(name) <= CLAIM_TIMEOUT_MS * upload.attemptCount()) {
+    if (!lost
+        && getElapsedMs(renewedAtMsByName, name) <= RENEWAL_TIMEOUT_MS
+        && getIdleMs(name) <= CLAIM_TIMEOUT_MS * upload.attemptCount()) {
       return null;
     }
     String reason = "replica " + claim.replicaId() + (lost ? " was lost" : " took too long");

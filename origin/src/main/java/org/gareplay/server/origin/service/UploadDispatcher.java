@@ -22,11 +22,15 @@ public final class UploadDispatcher {
   private static final long FAILURE_PAUSE_MS = 3000;
 
   private static final long CLAIM_RETRY_DELAY_MS = 1000;
+  private static final long RENEWAL_INTERVAL_MS = 2000;
 
   /** The replica's transcoders, and its way to the leader. */
   public interface Host {
     /** Returns null unless a transcoder and the disk space for {@code upload} are free. */
     @Nullable Job reserveJob(FanUpload upload);
+
+    /** Returns whether the replica has not applied the latest entries for several seconds. */
+    boolean isLagging();
 
     CompletableFuture<CommandResult> submitCommand(Command command);
   }
@@ -45,10 +49,12 @@ public final class UploadDispatcher {
 
   private static final class Assignment {
     final Job job;
+    final UploadChange.Claim claim;
     @Nullable CompletableFuture<String> end;
 
-    Assignment(Job job) {
+    Assignment(Job job, UploadChange.Claim claim) {
       this.job = job;
+      this.claim = claim;
     }
   }
 
@@ -58,6 +64,7 @@ public final class UploadDispatcher {
   private final Map<String, Long> requestedAtMsByName = new HashMap<>();
   private CompletableFuture<?> request = CompletableFuture.completedFuture(null);
   private long pausedUntilMs;
+  private long nextRenewalMs;
 
   public UploadDispatcher(int replicaId, Host host) {
     this.replicaId = replicaId;
@@ -65,12 +72,19 @@ public final class UploadDispatcher {
   }
 
   /**
-   * Submits at most one command. The driver calls this periodically.
+   * Renews the claims, and submits at most one other command. The driver calls this periodically.
    *
    * @param queue reads this replica's {@code FanUploads.listUploads}
    * @param nowMs the match time
    */
   public void dispatchJobs(Supplier<List<FanUpload>> queue, long nowMs) {
+    if (host.isLagging()) {
+      return;
+    }
+    if (nowMs >= nextRenewalMs) {
+      nextRenewalMs = nowMs + RENEWAL_INTERVAL_MS;
+      renewClaims();
+    }
     if (!request.isDone()) {
       return;
     }
@@ -105,6 +119,14 @@ public final class UploadDispatcher {
     }
   }
 
+  private void renewClaims() {
+    for (Assignment assignment : assignmentsByStreamId.values()) {
+      if (assignment.end != null && !assignment.end.isDone()) {
+        var unused = submitChange(assignment.claim.createRenewal());
+      }
+    }
+  }
+
   private void updateJobs(Map<Integer, FanUpload> claimedByStreamId) {
     Iterator<Map.Entry<Integer, Assignment>> entries = assignmentsByStreamId.entrySet().iterator();
     while (entries.hasNext()) {
@@ -133,10 +155,11 @@ public final class UploadDispatcher {
       }
       Job job = host.reserveJob(upload);
       if (job != null) {
-        int streamId = job.getStreamId();
-        assignmentsByStreamId.put(streamId, new Assignment(job));
+        UploadChange.Claim claim =
+            new UploadChange.Claim(upload.getName(), 0, replicaId, job.getStreamId());
+        assignmentsByStreamId.put(claim.streamId(), new Assignment(job, claim));
         requestedAtMsByName.put(upload.getName(), nowMs);
-        request = submitChange(new UploadChange.Claim(upload.getName(), 0, replicaId, streamId));
+        request = submitChange(claim);
         return;
       }
     }

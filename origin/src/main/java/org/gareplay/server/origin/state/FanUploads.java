@@ -30,7 +30,7 @@ public final class FanUploads {
   /** At most one for each ticket. */
   private final Map<String, FanUpload> refusedByName = new HashMap<>();
 
-  /** Also of the uploads that are published or deleted, but not of replaced ones. */
+  /** Also of the uploads that are published, deleted or replaced. */
   private final Map<String, UploadChange.Start> startsByName = new HashMap<>();
 
   /** The streams with transcoded segments that no clip has. */
@@ -81,7 +81,6 @@ public final class FanUploads {
       FanUpload replaced = findLatestUpload(start.phoneId());
       if (replaced != null && replaced.stage().compareTo(Stage.PENDING) < 0) {
         removeUpload(replaced.getName());
-        startsByName.remove(replaced.getName());
       }
       startsByName.put(name, start);
       latestNamesByPhoneId.put(start.phoneId(), name);
