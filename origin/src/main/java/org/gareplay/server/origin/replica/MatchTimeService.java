@@ -2,8 +2,10 @@ package org.gareplay.server.origin.replica;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.wire.WireReader;
@@ -78,6 +80,14 @@ public final class MatchTimeService {
   private long confirmedTimeMs;
   private long roundTripUs;
   private long servedUs;
+
+  /** The latest term in which this replica was catching up, perhaps from an empty or old disk. */
+  private int recoveryTerm;
+
+  /** The followers that have reported their deadlines to this leader. */
+  private final Set<Integer> reportedPeerIds = new HashSet<>();
+
+  private boolean deadlinesKnown;
   private long lastEventUs;
 
   public MatchTimeService(Replica replica, DeadlineStore deadlineStore) {
@@ -202,6 +212,8 @@ public final class MatchTimeService {
   public void onLeadershipChanged() {
     pingCount = 0;
     servedUs = 0;
+    reportedPeerIds.clear();
+    deadlinesKnown = false;
     restartConfirmation();
     wallOffsetsMs.clear();
     if (log.isLeader() && clock.isRunning()) {
@@ -211,6 +223,9 @@ public final class MatchTimeService {
   }
 
   public void runDueTasks() {
+    if (!log.isCaughtUp()) {
+      recoveryTerm = log.getTerm();
+    }
     if (!log.isLeader()) {
       return;
     }
@@ -298,6 +313,7 @@ public final class MatchTimeService {
             out.writeInt64(getWallClockMs() - getNowMs());
             deadlineStore.writeReport(out);
             out.writeBoolean(state.getAccess().hasCarriedAccess());
+            out.writeBoolean(!log.isCaughtUp() || recoveryTerm == term);
           });
     }
   }
@@ -311,6 +327,7 @@ public final class MatchTimeService {
     long wallOffsetMs = in.readInt64();
     deadlineStore.readReport(in);
     boolean accessCarried = in.readBoolean();
+    boolean recovering = in.readBoolean();
     if (!log.isLeader() || term != log.getTerm()) {
       return;
     }
@@ -323,8 +340,9 @@ public final class MatchTimeService {
     } else if (!clock.isRunning()) {
       wallLeadsMsByReplicaId.put(replicaId, pongSentUs / 1000 + wallOffsetMs - getWallClockMs());
     }
+    onDeadlineReport(replicaId, recovering);
     // Edges get no key before the log holds the revocations that a majority carries.
-    if (!accessCarried) {
+    if (!accessCarried && deadlinesKnown) {
       confirmLeadership(pingSentUs, pingTimeMs);
     }
     if (isServing()) {
@@ -338,6 +356,19 @@ public final class MatchTimeService {
                   .writeInt64(getNowUs())
                   .writeInt64(referenceWallOffsetMs));
     }
+  }
+
+  /**
+   * A recovering follower may have lost the deadlines that it stored, so the leader also waits for
+   * the other one. If that stays silent, two replicas have failed.
+   */
+  private void onDeadlineReport(int replicaId, boolean recovering) {
+    reportedPeerIds.add(replicaId);
+    deadlinesKnown |=
+        !recovering
+            || state.getUnrecordedSegments().isEmpty()
+            || reportedPeerIds.size() == context.getConfig().replicaCount() - 1
+            || pingCount > WITNESS_PING_COUNT;
   }
 
   public void onClockSample(WireReader in) {
