@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.UploadChange;
@@ -142,9 +143,14 @@ class BlobCollectionTest {
               .flatMap(upload -> match.getRecordings().listRecordings(upload.getName()).stream())
               .mapToInt(StoredRecording::pieceCount)
               .sum();
+      int segmentCount =
+          match.getIndexByName("live").getCount()
+              + match.getCatalogue().listClips(Clip::isOpen).stream()
+                  .mapToInt(Clip::segmentCount)
+                  .sum();
       for (int id = 0; id < 3; id++) {
         assertThat(listBlobs(cluster, id))
-            .hasSize(match.getTotalSegmentCount() + pieceCount)
+            .hasSize(segmentCount + pieceCount)
             .noneMatch(deletedBlobs::contains);
       }
     }
