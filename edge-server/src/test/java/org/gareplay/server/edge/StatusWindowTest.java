@@ -61,6 +61,7 @@ class StatusWindowTest {
     assertThat(registry.scrape())
         .contains(
             "gareplay_edge_stream_live{stream=\"main\"} 0.0",
+            "gareplay_edge_stream_silent{stream=\"main\"} 1.0",
             "gareplay_edge_stream_motion_share{stream=\"main\"} 0.0");
 
     metrics.updateMeters(createReport(new EdgeStatus(0, 0, 0, List.of(), List.of(), Map.of())));

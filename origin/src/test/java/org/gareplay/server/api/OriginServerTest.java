@@ -448,6 +448,7 @@ class OriginServerTest {
         .asString(StandardCharsets.UTF_8)
         .contains(
             "gareplay_origin_segments_total",
+            "gareplay_origin_recently_dropped_video_seconds 0.0",
             "gareplay_origin_requests_seconds_count{route=\"POST keys/rotate\"} 1");
   }
 

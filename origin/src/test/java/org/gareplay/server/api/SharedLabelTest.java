@@ -10,6 +10,7 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.origin.entry.IssuedSeat;
 import org.gareplay.server.origin.state.SeatIndex;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For a seat without a row, a869f147 stored nothing that tells a section from a printed block. */
 class SharedLabelTest {
@@ -41,6 +42,15 @@ class SharedLabelTest {
     addSeat(1, 5, "2", "5");
 
     assertThat(resolveSeat(Map.of("block", "1", "seat", "5")).isAmbiguous()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("The block was never stored, so a seat of another block cannot be excluded")
+  void shouldRevokeAPlannedSeatByItsSectionAndPrintedBlock() {
+    addSeat(0, 0, "main", "5");
+
+    assertThat(resolveSeat(Map.of("section", "Main", "block", "B12", "seat", "5")).isUnique())
+        .isTrue();
   }
 
   private void addSeat(int block, int number, String label, String seat) {

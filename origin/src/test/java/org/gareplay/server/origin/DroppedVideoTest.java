@@ -113,8 +113,6 @@ class DroppedVideoTest extends ShortSegmentFixture {
   }
 
   private long getRecentMs() {
-    return cluster.getOrigin(cluster.getLeaderId()).getStatus().ingest().dropped().stream()
-        .mapToLong(DropDetector.DroppedVideo::recentMs)
-        .sum();
+    return cluster.getOrigin(cluster.getLeaderId()).getStatus().ingest().sumRecentlyDroppedMs();
   }
 }

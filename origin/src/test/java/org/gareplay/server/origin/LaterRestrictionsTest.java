@@ -16,7 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LaterRestrictionsTest {
   private final VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT);
@@ -37,7 +38,7 @@ class LaterRestrictionsTest {
     SimulatedDisk backup = cluster.copyDisk(restoredId);
     cluster.crashNode(VirtualCluster.PUBLISHER);
     cluster.crashNode(VirtualCluster.EDGE);
-    backup.appendBytes("restored", new byte[] {1});
+    backup.appendBytes("restored", new byte[] {0, 0, 0, 0, 0, 0, 0, 1});
     backup.appendBytes(
         LaterRestrictions.FILE_NAME,
         Files.readAllBytes(directory.resolve(LaterRestrictions.FILE_NAME)));
@@ -56,15 +57,17 @@ class LaterRestrictionsTest {
     assertThat(countReplaysRepeatedly()).containsOnly(0);
   }
 
-  @Test
-  @ExpectedToFail("Only the restored replica holds the restrictions until the log has them")
-  void shouldNotListSuchAClipIfTheRestoredReplicaCrashesDuringItsStart() {
-    while (getAppliedIndex() < backupIndex + 5) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 11, 13})
+  void shouldNotListSuchAClipIfTheRestoredReplicaCrashesDuringItsStart(int entryCount) {
+    while (getAppliedIndex() < backupIndex + entryCount) {
       cluster.advanceMs(1);
     }
     cluster.crashNode(restoredId);
 
     assertThat(countReplaysRepeatedly()).allMatch(count -> count == 0);
+    cluster.startNode(restoredId);
+    assertThat(countReplaysRepeatedly()).containsOnly(0);
   }
 
   private long getAppliedIndex() {

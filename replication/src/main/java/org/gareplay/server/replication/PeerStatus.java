@@ -64,7 +64,9 @@ record PeerStatus(
     /** It ignores the receiver because of its match. */
     RECEIVER_FOREIGN,
     /** It waits for a new match, and the operator has retired that of the receiver. */
-    RECEIVER_RETIRED
+    RECEIVER_RETIRED,
+    /** It has changes that the log must hold before it records the restore. */
+    RESTORE_DEFERRED
   }
 
   static PeerStatus readFrom(WireReader in) {

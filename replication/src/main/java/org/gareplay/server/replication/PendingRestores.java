@@ -2,6 +2,7 @@ package org.gareplay.server.replication;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.gareplay.server.replication.PeerStatus.Flag;
 
 /** Tracks the restores of a backup, here or on a peer, that the log has not recorded yet. */
@@ -10,6 +11,7 @@ final class PendingRestores {
   private final PeerMonitor peers;
   private final Set<Long> appliedRestoreIds = new HashSet<>();
   private long restoreId;
+  private BooleanSupplier deferral = () -> false;
 
   PendingRestores(ReplicaContext context, PeerMonitor peers) {
     this.context = context;
@@ -29,6 +31,22 @@ final class PendingRestores {
       }
     }
     return isPendingRestore(restoreId) ? restoreId : 0;
+  }
+
+  void deferOwnRestore(BooleanSupplier condition) {
+    deferral = condition;
+  }
+
+  boolean isOwnRestoreDeferred() {
+    return deferral.getAsBoolean();
+  }
+
+  /** A peer's last status counts also after its crash. */
+  long findRecordableRestoreId() {
+    boolean deferred =
+        isOwnRestoreDeferred()
+            || peers.getPeers().stream().anyMatch(peer -> peer.hasFlag(Flag.RESTORE_DEFERRED));
+    return deferred ? 0 : findPendingRestoreId();
   }
 
   boolean isPendingRestore(long id) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -506,6 +507,16 @@ public final class ReplicatedLog {
   /** Returns the id of a restore, here or on a peer, that no applied entry records, or 0. */
   public long findPendingRestoreId() {
     return restores.findPendingRestoreId();
+  }
+
+  /** Keeps every leader from recording this replica's restore while {@code condition} holds. */
+  public void deferOwnRestore(BooleanSupplier condition) {
+    restores.deferOwnRestore(condition);
+  }
+
+  /** Like {@link #findPendingRestoreId}, but returns 0 while that restore is deferred. */
+  public long findRecordableRestoreId() {
+    return restores.findRecordableRestoreId();
   }
 
   /** Unlike {@link #findPendingRestoreId}, this needs no status of the restored replica. */

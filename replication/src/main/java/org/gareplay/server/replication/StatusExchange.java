@@ -107,6 +107,7 @@ final class StatusExchange {
       case CAUGHT_UP -> recovery.isCaughtUp();
       case DECLARED_CURRENT -> recovery.isDeclarationInForce();
       case RESTORED -> restores.getOwnRestoreId() != 0;
+      case RESTORE_DEFERRED -> restores.isOwnRestoreDeferred();
       case STOPPED -> recovery.isStopped();
       case STARTED_WITH_DECLARATION -> recovery.isStartedWithDeclaration();
       case RECEIVER_DECLARATION_USED -> recovery.hasPeerUsedDeclaration(receiverId);

@@ -29,6 +29,8 @@ public final class CarriedAccessService {
     this.replica = replica;
     this.commands = commands;
     access = replica.state().getAccess();
+    // Only this replica has them, and no replica serves before the log records the restore.
+    replica.log().deferOwnRestore(() -> !access.getLaterRestrictions().isEmpty());
   }
 
   public void submitDueCommand() {

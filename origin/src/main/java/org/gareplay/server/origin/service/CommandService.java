@@ -196,7 +196,7 @@ public final class CommandService {
   }
 
   private void executeRequests() {
-    long restoreId = log.findPendingRestoreId();
+    long restoreId = log.findRecordableRestoreId();
     if (committingRequestId == 0 && restoreId != 0 && log.findSpaceProblem(false) == null) {
       proposeChange(
           new Change(restoreId, streams.signNewIncarnation(), null)
