@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class EditListCheck {
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Edits also hide an audio encoder's delay and padding. */
-  private static final double MAX_HIDDEN_SECONDS = 0.1;
+  /** Covers the delay of reordered pictures, which a track's duration may include. */
+  private static final double MAX_HIDDEN_VIDEO_SECONDS = 0.1;
+
+  /** An edit hides the encoder's delay, which for AAC can be 2112 samples at 8 kHz. */
+  private static final double MAX_HIDDEN_AUDIO_SECONDS = 0.3;
 
   /** Bounds the memory of an upload's edits. */
   private static final int MAX_EDIT_COUNT = 10_000;
@@ -127,8 +130,12 @@ final class EditListCheck {
         stream.path("duration").asDouble()
             - Math.abs(startSeconds)
             - edit.durationTicks() / movieTimescale;
-    return startSeconds < -MAX_HIDDEN_SECONDS
-        || (!indexed && edit.durationTicks() > 0 && excessSeconds > MAX_HIDDEN_SECONDS);
+    double maxSeconds =
+        stream.path("codec_type").asText().equals("video")
+            ? MAX_HIDDEN_VIDEO_SECONDS
+            : MAX_HIDDEN_AUDIO_SECONDS;
+    return startSeconds < -maxSeconds
+        || (!indexed && edit.durationTicks() > 0 && excessSeconds > maxSeconds);
   }
 
   /** ffmpeg starts each edit at a key frame, but keeps the decoder's earlier reference pictures. */

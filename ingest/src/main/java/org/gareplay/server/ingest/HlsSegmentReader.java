@@ -25,7 +25,14 @@ final class HlsSegmentReader implements Closeable {
   /** Twenty seconds at 50 Mbit/s. */
   private static final int MAX_SEGMENT_BYTES = 128 << 20;
 
+  static final long RETRY_INTERVAL_NS = 250_000_000;
+
   private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** These attempts span 2 s. */
+  private static final int MAX_SERVER_ERROR_COUNT = 9;
+
+  private static final String SERVER_ERROR = "Server returned 5";
 
   /** Repeating a slower failure would empty the buffer of three segments. */
   private static final long MAX_RETRIED_ATTEMPT_NS = 2_000_000_000;
@@ -88,9 +95,12 @@ final class HlsSegmentReader implements Closeable {
       try {
         return downloadBytes(location);
       } catch (InvalidVideoException e) {
-        if (attempt == MAX_ATTEMPT_COUNT || System.nanoTime() - startNs > MAX_RETRIED_ATTEMPT_NS) {
+        boolean serverError = String.valueOf(e.getMessage()).contains(SERVER_ERROR);
+        if (attempt >= (serverError ? MAX_SERVER_ERROR_COUNT : MAX_ATTEMPT_COUNT)
+            || System.nanoTime() - startNs > MAX_RETRIED_ATTEMPT_NS) {
           throw e;
         }
+        Pacer.sleepUntil(serverError ? startNs + RETRY_INTERVAL_NS : startNs);
       }
     }
   }

@@ -25,7 +25,6 @@ final class LiveHlsSource implements Source {
   private static final int START_SEGMENT_COUNT = 3;
 
   private static final long MIN_RELOAD_INTERVAL_NS = 100_000_000;
-  private static final long RETRY_INTERVAL_NS = 250_000_000;
 
   /** Also applies after a client error, such as an expired token, which a reconnection may cure. */
   private static final long MIN_RETRY_TIMEOUT_NS = 2_000_000_000;
@@ -188,7 +187,7 @@ final class LiveHlsSource implements Source {
       if (System.nanoTime() - firstFailureNs > timeoutNs) {
         throw e;
       }
-      reloadNs = requestNs + RETRY_INTERVAL_NS;
+      reloadNs = requestNs + HlsSegmentReader.RETRY_INTERVAL_NS;
       return;
     }
     failureCount = 0;

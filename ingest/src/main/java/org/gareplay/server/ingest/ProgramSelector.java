@@ -58,7 +58,12 @@ final class ProgramSelector {
 
   /** Adds a PES packet that awaits the selection, and returns whether it can change the result. */
   boolean addPendingUnit(int pid, PesHeader header) {
-    if (!header.isVideo() || header.decodingUs() == DecoderLog.NO_TIMESTAMP) {
+    // VC-1 and Dirac have no stream id of video.
+    boolean video =
+        header.isVideo()
+            || tables.listTracks().stream()
+                .anyMatch(track -> track.pid() == pid && track.medium() == Medium.VIDEO);
+    if (!video || header.decodingUs() == DecoderLog.NO_TIMESTAMP) {
       return false;
     }
     Long startUs = startsUsByPid.putIfAbsent(pid, header.decodingUs());

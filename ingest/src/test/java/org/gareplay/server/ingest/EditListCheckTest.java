@@ -64,7 +64,7 @@ class EditListCheckTest {
     "-bf 3," + CUT + ",15,36,51",
     HEVC + "0," + CUT + ",15,36,51",
     HEVC + "1,500 1200 100,0,36,51",
-    FRAGMENTED + ",2000 0 100,0,0,60"
+    FRAGMENTED + " -ar 8000,2000 0 100,0,0,60"
   })
   void followsOtherEdits(String options, String edits, int firstEnd, int secondStart, int secondEnd)
       throws IOException {

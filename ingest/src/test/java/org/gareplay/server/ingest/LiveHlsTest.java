@@ -40,6 +40,9 @@ class LiveHlsTest {
   /** The index of the playlist's request that gets 503, or -1. */
   private int failedRequestIndex = -1;
 
+  /** How many further requests for the last segment get 503. */
+  private final AtomicInteger remainingFailureCount = new AtomicInteger();
+
   @ParameterizedTest
   @CsvSource({
     "-c:a ac3,''",
@@ -149,13 +152,16 @@ class LiveHlsTest {
     checkPlaylist("live.m3u8");
   }
 
-  @Test
-  void requestsAnUnavailablePlaylistAgain() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"5,0", "-1,3"})
+  void repeatsARequestAfterAServerError(int playlistRequestIndex, int segmentFailureCount)
+      throws IOException {
     for (int index = 0; index < 3; index++) {
       Files.write(directory.resolve(index + ".ts"), createTransportStream(index, ""));
       entries.add(SEGMENT_TAG + index + ".ts\n");
     }
-    failedRequestIndex = 5;
+    failedRequestIndex = playlistRequestIndex;
+    remainingFailureCount.set(segmentFailureCount);
 
     checkPlaylist("live.m3u8");
   }
@@ -247,6 +253,9 @@ class LiveHlsTest {
     AtomicInteger requestCount = new AtomicInteger();
     TestWebServer.Content content =
         path -> {
+          if (path.equals("2.ts") && remainingFailureCount.getAndDecrement() > 0) {
+            return null;
+          }
           if (!path.equals("live.m3u8")) {
             return Files.readAllBytes(directory.resolve(path));
           }
