@@ -1,5 +1,6 @@
 package org.gareplay.benchmarks;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,10 +23,11 @@ import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.ResourceStack;
 
 /**
- * Kills and restarts three real replicas that hold hours of 16 streams, while those go on.
+ * Kills and restarts three real replicas that hold hours of 16 streams, while those go on. Then it
+ * empties a follower's directory.
  *
- * <p>Usage: {@code benchmarks/run restart HOURS RENDITIONS}. It needs 1.7 GB of temporary space and
- * 290,000 inodes per hour.
+ * <p>Usage: {@code benchmarks/run restart HOURS RENDITIONS}. It needs 3.4 GB of temporary space and
+ * 580,000 inodes per hour.
  */
 public final class RestartBenchmark {
   private static final int STREAM_COUNT = Directory.MAX_STREAM_COUNT;
@@ -102,15 +104,12 @@ public final class RestartBenchmark {
       report.printFigure("log, MB", Files.size(directories.get(0).resolve("log")) / 1e6);
       report.printFigure("compacted log, MB", getCompactedBytes() / 3e6);
       for (int run = 0; run < REPEAT_COUNT; run++) {
-        int leaderId =
-            Json.MAPPER
-                .readTree(origins.sendRequest(0, "GET status", new byte[0]))
-                .at("/replica/leader_id")
-                .asInt();
+        int leaderId = readStatus(0).path("leader_id").asInt();
         measureRestart("a follower", (leaderId + 1) % 3);
         measureRestart("the leader", leaderId);
         measureRestart("all three", 0, 1, 2);
       }
+      measureCatchUp((readStatus(0).path("leader_id").asInt() + 1) % 3);
       cameras.shutdown();
       cameras.awaitTermination(1, TimeUnit.MINUTES);
       awaitSaved(capturedCount.get());
@@ -206,6 +205,25 @@ public final class RestartBenchmark {
         "restart of " + subject + " until new video, s", getElapsedS(startNs), MAX_RESTART_S);
     for (int count = 0; count < CHECKED_SEGMENT_COUNT; count++) {
       checkOldSegment(ids[count % ids.length]);
+    }
+  }
+
+  private JsonNode readStatus(int id) throws IOException, InterruptedException {
+    return Json.MAPPER.readTree(origins.sendRequest(id, "GET status", new byte[0])).path("replica");
+  }
+
+  /** Times from a start on an empty directory until the replica has every entry and file. */
+  private void measureCatchUp(int id) throws Exception {
+    origins.processes[id].destroyForcibly().waitFor();
+    Files.move(directories.get(id), origins.directory.resolve("replaced"));
+    long startNs = System.nanoTime();
+    origins.startReplicas(id);
+    while (readStatus(id).path("missing_file_count").asInt() > 0) {
+      Thread.sleep(100);
+    }
+    report.printFigure("catch-up of an empty follower, s", getElapsedS(startNs));
+    for (int count = 0; count < CHECKED_SEGMENT_COUNT; count++) {
+      checkOldSegment(id);
     }
   }
 

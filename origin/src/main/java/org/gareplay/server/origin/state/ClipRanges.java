@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.gareplay.server.origin.entry.Clip;
@@ -36,8 +36,8 @@ final class ClipRanges {
   }
 
   /** Returns a superset of the clips that overlap {@code content}, by descending index. */
-  SortedSet<Integer> findCandidates(Clip.Content content) {
-    SortedSet<Integer> clipIndexes = new TreeSet<>(Comparator.reverseOrder());
+  NavigableSet<Integer> findCandidates(Clip.Content content) {
+    NavigableSet<Integer> clipIndexes = new TreeSet<>(Comparator.reverseOrder());
     StreamRanges ranges = rangesByStreamId.get(content.streamId());
     if (ranges != null) {
       ranges
