@@ -5,10 +5,13 @@
 **Cause.** The origin publishes the spooled video at once, and the edge striped it in the order of arrival, ahead of all later dependent layers. Its viewers' requests then took the downloader permits,
 and their misses lowered the zone's capacity.
 
-**Fix.** A segment is a backlog if it is a quarter of the playout delay late, the origin has run since its capture, and another stream is on schedule. `Striper` sends it only into unbooked turns,
+**Fix.** A segment is a backlog if it is a quarter of the playout delay late while another stream is on schedule; after an outage of the origin, a whole playout delay. `Striper` sends it only into unbooked turns,
 requests for it get only spare permits, and its viewers' misses are not the radio's.
 
 **Failed attempts.** A tolerance of a whole playout delay left 2 s of backlog in the queue, and still froze over 2 % of the other camera's outcomes at equal audiences. So did the right tolerance without the rule on permits.
+
+**Result.** Of the healthy camera's outcomes within 6 s of two reconnections, 0 of 954 lack motion in simulation. Two runs on separate processes had 166 of 873 and 31 of 934, on an overloaded host that did not keep up.
+The independent test saw 405 of 960 at a869f147.
 
 **Cost.** The late camera's viewers lose what does not fit within the deadline, also after a short cut. Phones without a radio get little of a backlog. All of it is saved and can be fetched.
 

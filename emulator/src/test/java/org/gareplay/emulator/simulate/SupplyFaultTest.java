@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow tower or a late camera costs nothing beyond its own duration and its own viewers. */
@@ -55,8 +56,9 @@ class SupplyFaultTest extends SimulationFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void backlogOfOneCamera_leavesTheOthersViewersTheirMotion(int seed) throws IOException {
+  @CsvSource({"1, false", "2, false", "3, true"})
+  void backlogOfOneCamera_leavesTheOthersViewersTheirMotion(int seed, boolean pausesOrigin)
+      throws IOException {
     String format = "'mbps': 4, 'segment_ms': 200, 'renditions_mbps': [2, 1, 0.4]";
     runSampledSimulation(
         createSmallScenario(
@@ -65,7 +67,10 @@ class SupplyFaultTest extends SimulationFixture {
             "streams=[{'name': 'a', 'audience': 0.5, %s}, {'name': 'b', 'audience': 0.5, %s}]"
                 .formatted(format, format),
             "events=[{'at_s': 8, 'duration_s': 8, 'action': 'cut', 'links': ['origin'],"
-                + " 'target': {'role': 'camera', 'count': 1}}]"));
+                + " 'target': {'role': 'camera', 'count': 1}}"
+                + (!pausesOrigin
+                    ? "]"
+                    : ", {'at_s': 13, 'duration_s': 0.6, 'action': 'pause', 'target': {'role': 'origin'}}]")));
 
     boolean isFirstCut = readEvents(HistoryEvent.Fault.class).get(0).servers().contains("camera-0");
     List<HistoryEvent.Played> plays =

@@ -63,15 +63,16 @@ public final class TimelineMonitor {
   }
 
   /**
-   * Returns whether {@code segment} is late although the origin has run since its capture, and
-   * another stream is on schedule.
+   * Returns whether {@code segment} is late while another stream is on schedule. An outage of the
+   * origin delays all cameras alike, and excuses up to a playout delay.
    */
   public boolean isBacklog(long nowUs, SegmentId segment) {
     Timeline.Stream own = timeline.findStream(segment.streamId());
     long toleranceMs = timeline.playoutDelayMs() / 4;
     return own != null
         && segment.number() < own.getNumberAt(nowUs / 1000 - toleranceMs)
-        && segment.number() >= own.getNumberAt(resumedAtMs)
+        && (segment.number() >= own.getNumberAt(resumedAtMs)
+            || segment.number() < own.getNumberAt(nowUs / 1000 - timeline.playoutDelayMs()))
         && timeline.streams().stream()
             .anyMatch(
                 other ->
