@@ -4,6 +4,7 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThatList;
 
 import com.microsoft.playwright.Mouse;
+import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import org.assertj.core.api.Assertions;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.junit.jupiter.api.Test;
 
@@ -188,6 +191,54 @@ class DialogPageTest extends PageFixture {
     page.navigate(url);
     assertThat(page.locator("#notices p"))
         .hasText("Your live video ended because the page was reloaded.");
+  }
+
+  @Test
+  void keepsTheCameraWhenItsTabIsDuplicated() {
+    AtomicInteger sliceCount = new AtomicInteger();
+    startCamera(
+        () -> {
+          sliceCount.incrementAndGet();
+          return 200;
+        });
+    assertThat(page.locator("#feed-state")).hasText("Waiting for approval");
+
+    // Like a duplicate, an opened window gets a copy of the session storage.
+    Page duplicate = page.waitForPopup(() -> page.evaluate("void window.open(location.href)"));
+    duplicate.waitForFunction("document.getElementById('start-feed')?.onclick");
+    int expectedCount = sliceCount.get() + 2;
+    page.waitForCondition(() -> sliceCount.get() >= expectedCount);
+
+    assertThatList(originRequests).doesNotContain("DELETE /api/v1/feeds/fan-1");
+    assertThat(duplicate.locator("#notices p")).hasCount(0);
+  }
+
+  @Test
+  void sendsTheQueuedSlicesAfterAStopAndNamesTheirLoss() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    AtomicInteger lastFailingAttempt = new AtomicInteger(Integer.MAX_VALUE);
+    startCamera(() -> attemptCount.incrementAndGet() > lastFailingAttempt.get() ? 412 : 503);
+    page.waitForCondition(() -> attemptCount.get() > 0);
+
+    page.click("#stop-feed");
+    lastFailingAttempt.set(attemptCount.get() + 2);
+
+    assertThat(page.locator("#notices p"))
+        .hasText("Your live video ended: you stopped it. A part of it was not saved.");
+    Assertions.assertThat(attemptCount).hasValueGreaterThan(lastFailingAttempt.get());
+  }
+
+  private void startCamera(IntSupplier sliceStatus) {
+    originRoutes.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
+    originRoutes.post(
+        "/api/v1/feeds/fan-1/data",
+        context ->
+            context
+                .status(sliceStatus.getAsInt())
+                .json(Map.of("name", "fan-1", "state", "pending")));
+    originRoutes.delete("/api/v1/feeds/fan-1", context -> context.status(204));
+    page.click("#open-share");
+    page.click("#start-feed");
   }
 
   @Test

@@ -35,6 +35,11 @@ function describeEndCause(reason) {
   return translate('something went wrong at the venue');
 }
 
+/** Returns the notice for a live video whose fan has stopped it, and whose last slices were not sent. */
+export function describeIncompleteStop() {
+  return describeFeedEnd({ status: STATUS_FEED_ENDED, message: 'the camera was stopped; its last video was not saved' });
+}
+
 /** Returns the notice for a live video that has ended with this error. */
 export function describeFeedEnd(error) {
   const ended = error.status === STATUS_FEED_ENDED;

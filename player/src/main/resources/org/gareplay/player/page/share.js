@@ -1,5 +1,5 @@
 import { callApi, getElement, removeNotice, setText, showNotice, waitMs } from './common.js';
-import { describeFailure, describeFeedEnd, STATUS_FEED_ENDED } from './share-errors.js';
+import { describeFailure, describeFeedEnd, describeIncompleteStop, STATUS_FEED_ENDED } from './share-errors.js';
 import { translate } from './translate.js';
 import { clearSentTitle, initialiseUploads, resetUploadStatus } from './uploads.js';
 
@@ -19,6 +19,8 @@ const MAX_FEED_TITLE_BYTES = 48;
 const FEED_SUBJECT = 'feed';
 /** Holds the path of this tab's running feed, and outlasts a reload. */
 const FEED_PATH_KEY = 'gareplay.feed-path.v1';
+/** A page that has been left may release its feed's lock after the next one has loaded. */
+const LOCK_TIMEOUT_MS = 2000;
 
 /** The origin's latest description of the fan's own feed; null while the origin does not answer. */
 let feed = null;
@@ -38,7 +40,7 @@ export function renderFeedState(streams) {
 /** Returns whether a request may succeed later. The origin answers 409 to an overlapping one. */
 const isTransient = ({ status }) => status === undefined || [409, 429, 502, 503].includes(status);
 
-/** Repeats the request until it succeeds or stopSignal aborts. */
+/** Repeats the request until it succeeds, or until an optional stopSignal aborts. */
 async function postToFeed(path, body, stopSignal) {
   for (const deadlineMs = performance.now() + RETRY_TIMEOUT_MS; ; await waitMs(RETRY_DELAY_MS)) {
     try {
@@ -46,14 +48,15 @@ async function postToFeed(path, body, stopSignal) {
       return;
     } catch (error) {
       feed = null;
-      if (stopSignal.aborted || performance.now() > deadlineMs || !isTransient(error)) throw error;
+      if (stopSignal?.aborted || performance.now() > deadlineMs || !isTransient(error)) throw error;
     }
   }
 }
 
 /**
  * Uploads one recording's slices in order. Resolves to true if the feed needs a new recording, and
- * to false once stopSignal has aborted and the last slice is sent. Rejects if the feed fails.
+ * to false once stopSignal has aborted and the last slice is sent. Rejects if the feed fails, or if
+ * a stopped recording cannot be completed.
  */
 async function sendRecording(camera, path, stopSignal) {
   const recorder = new MediaRecorder(camera, FEED_BITRATES);
@@ -72,16 +75,16 @@ async function sendRecording(camera, path, stopSignal) {
   recorder.start(FEED_SLICE_MS);
   try {
     for (let offset = 0; recording || slices.length > 0; ) {
-      if (slices.length > MAX_QUEUED_SLICE_COUNT) return true;
+      if (!stopSignal.aborted && slices.length > MAX_QUEUED_SLICE_COUNT) return true;
       const slice = slices.shift();
       // The offset lets the origin ignore a slice that it already has.
-      if (slice) await postToFeed(`${path}/data?offset=${offset}`, slice, stopSignal);
+      if (slice) await postToFeed(`${path}/data?offset=${offset}`, slice);
       else await new Promise((resolve) => (notifySender = resolve));
       offset += slice?.size ?? 0;
     }
     return false;
   } catch (error) {
-    if (error.status === STATUS_RECORDING_LOST) return true;
+    if (error.status === STATUS_RECORDING_LOST && !stopSignal.aborted) return true;
     throw error;
   } finally {
     recorder.stop();
@@ -103,7 +106,7 @@ async function runFeed(camera, path) {
       await postToFeed(`${path}/resume`, undefined, stopping.signal);
     }
   } catch (error) {
-    if (!stopping.signal.aborted) showNotice(describeFeedEnd(error), FEED_SUBJECT);
+    showNotice(stopping.signal.aborted ? describeIncompleteStop() : describeFeedEnd(error), FEED_SUBJECT);
   }
   closeCamera(camera);
   sessionStorage.removeItem(FEED_PATH_KEY);
@@ -118,11 +121,21 @@ function closeCamera(camera) {
   getElement('feed').hidden = true;
 }
 
-/** Without this request, viewers would wait for the origin's idle timeout. Returns whether a feed ran. */
-function endInterruptedFeed() {
-  const path = sessionStorage.getItem(FEED_PATH_KEY);
+/** Without this request, viewers would wait for the origin's idle timeout. */
+function endInterruptedFeed(path) {
   if (path) fetch(`/api/${path}`, { method: 'DELETE', keepalive: true }).catch(() => {});
-  return path !== null;
+}
+
+/** A duplicated tab has a copy of the path, but the tab that runs the feed holds its lock. */
+function endFeedOfPreviousPage() {
+  const path = sessionStorage.getItem(FEED_PATH_KEY);
+  sessionStorage.removeItem(FEED_PATH_KEY);
+  if (!path) return;
+  const endFeed = () => {
+    endInterruptedFeed(path);
+    showNotice(translate('Your live video ended because the page was reloaded.'), FEED_SUBJECT);
+  };
+  navigator.locks.request(path, { signal: AbortSignal.timeout(LOCK_TIMEOUT_MS) }, endFeed).catch(() => {});
 }
 
 /** Rejects with the reason in words for the fan. */
@@ -146,7 +159,8 @@ async function startFeed() {
     getElement('share').close();
     clearSentTitle(title);
     removeNotice(FEED_SUBJECT);
-    await runFeed(camera, `origin/feeds/${encodeURIComponent(feed.name)}`);
+    const path = `origin/feeds/${encodeURIComponent(feed.name)}`;
+    await navigator.locks.request(path, () => runFeed(camera, path));
   } catch (error) {
     closeCamera(camera);
     setText('share-status', translate('Cannot go live: {reason}.', { reason: camera ? describeFailure(error) : error.message }));
@@ -161,8 +175,7 @@ export function initialiseSharing() {
   };
   getElement('start-feed').onclick = startFeed;
   initialiseUploads(() => getTitle() || translate('Fan video'));
-  addEventListener('pagehide', endInterruptedFeed);
+  addEventListener('pagehide', () => endInterruptedFeed(sessionStorage.getItem(FEED_PATH_KEY)));
   // A page that has crashed got no such event.
-  if (endInterruptedFeed()) showNotice(translate('Your live video ended because the page was reloaded.'), FEED_SUBJECT);
-  sessionStorage.removeItem(FEED_PATH_KEY);
+  endFeedOfPreviousPage();
 }
