@@ -25,7 +25,7 @@ final class OriginProxy implements AutoCloseable {
   private static final String PREFIX = "/api/origin/";
   static final Timeout RESPONSE_TIMEOUT = Timeout.ofSeconds(30);
 
-  /** Leaves time to reach another replica before the origin ends a feed after 15 s without data. */
+  /** Leaves time to reach another replica before the origin ends a feed after 20 s without data. */
   private static final Timeout FEED_TIMEOUT = Timeout.ofSeconds(5);
 
   private final List<ConnectionPool> replicas = new ArrayList<>();

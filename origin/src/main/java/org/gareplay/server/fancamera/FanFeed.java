@@ -62,7 +62,7 @@ public final class FanFeed {
     long nowMs = replica.getOptions().hooks().clockUs().getAsLong() / 1000;
     timeouts = new FeedTimeouts(Duration.ofMillis(Math.max(0, nowMs - clip.createdAtMs())));
     long id = RecordingIds.createId(replica.getMatchTimeMs(), replica.getOptions().replicaId());
-    writer = new RecordingWriter(replica, name, id);
+    writer = new RecordingWriter(replica, name, id, this::isApproved);
     transcoder = RecordingTranscoder.startLive(replica, name, id);
     camera = transcoder.getCamera();
     input = new FeedInput(camera, writer);
@@ -154,8 +154,13 @@ public final class FanFeed {
       if (reason != null) {
         abort(reason);
       }
-    } else if (available && !saver.isBehind() && timeouts.countFlushSecond()) {
-      cancelTranscoding();
+    } else if (available && !saver.isBehind()) {
+      FeedTimeouts.FlushState flush = timeouts.countFlushSecond();
+      if (flush == FeedTimeouts.FlushState.AHEAD) {
+        cancelTranscoding();
+      } else if (flush == FeedTimeouts.FlushState.STALLED) {
+        abandonRecordings();
+      }
     }
   }
 
@@ -169,6 +174,12 @@ public final class FanFeed {
   void release() {
     released = true;
     endInput();
+  }
+
+  /** Stops transcoding, and leaves the feed open with its pieces, for another transcoder. */
+  void abandonRecordings() {
+    release();
+    cancelTranscoding();
   }
 
   /** Discards the video that is not transcoded yet. */
@@ -201,6 +212,11 @@ public final class FanFeed {
       saveRecordings();
     } catch (IOException | InterruptedException | RuntimeException e) {
       reportFailure(e);
+      // The feed's end would delete the pieces, and the failure may be this replica's alone.
+      if (state == Clip.State.PUBLISHED && !released) {
+        abandonRecordings();
+        host.handOverFeed(name);
+      }
     }
     closeInput();
     boolean ahead = saver.isCancelled() && state == Clip.State.PUBLISHED;
@@ -220,6 +236,9 @@ public final class FanFeed {
     }
     saver.saveStoredRecordings(
         earlier.stream().filter(recording -> !host.isTranscoding(recording.id())).toList());
+    if (saver.isCancelled()) {
+      return;
+    }
     saver.saveLiveRecording(transcoder, first, () -> !released);
     IOException failure = transcoder.getFailure();
     if (failure != null && !input.isEmpty()) {
@@ -284,7 +303,7 @@ public final class FanFeed {
   }
 
   private void onChunkTranscoded(CaptureChunk chunk) {
-    timeouts.onChunkTranscoded();
+    timeouts.onChunkTranscoded(chunk.getDurationMs());
     preview.addChunk(chunk.renditions().get(0));
   }
 

@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.javalin.http.ServiceUnavailableResponse;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,7 +20,10 @@ import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
+import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.origin.plan.FeedPlanner;
+import org.gareplay.server.origin.state.StoredRecording;
 import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginReplica;
@@ -35,14 +39,17 @@ final class FeedHost implements AutoCloseable {
 
   private static final String LOST_REASON = "the connection to the venue's server was lost";
 
+  private static final String NO_SPACE_REASON =
+      "this replica lacks the disk space to transcode the feed's unsaved video";
+
   private static final Logger logger = LoggerFactory.getLogger(FeedHost.class);
-  private static final int MAX_FEED_COUNT = 4;
 
   /** Of one ticket, including those that only save their remaining video. */
   private static final int MAX_TRANSCODER_COUNT = 3;
 
   private final OriginReplica replica;
   private final int replicaId;
+  private final ReplicaMonitor monitor;
 
   /** The latest recording of each feed. */
   private final Map<String, FanFeed> feeds = new ConcurrentHashMap<>();
@@ -54,7 +61,7 @@ final class FeedHost implements AutoCloseable {
   private final List<Path> recoveredSpools;
 
   private final ScheduledExecutorService watchdog =
-      Executors.newScheduledThreadPool(3, new DefaultThreadFactory("feed-watchdog", true));
+      Executors.newScheduledThreadPool(4, new DefaultThreadFactory("feed-watchdog", true));
 
   /** Used only by {@link #importLegacyRecordings}. */
   private boolean legacyRecordingsImported;
@@ -63,10 +70,12 @@ final class FeedHost implements AutoCloseable {
   private Map<Clip, Integer> orphanSecondsByClip = Map.of();
 
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their own failures.
-  FeedHost(OriginReplica replica) throws IOException {
+  FeedHost(OriginReplica replica, ReplicaMonitor monitor) throws IOException {
+    this.monitor = monitor;
     this.replica = replica;
     replicaId = replica.getOptions().replicaId();
     recoveredSpools = new CopyOnWriteArrayList<>(FeedSpool.listDirectories(replica.getOptions()));
+    watchdog.scheduleWithFixedDelay(this::sampleReplicas, 0, 1, TimeUnit.SECONDS);
     watchdog.scheduleWithFixedDelay(this::checkFeeds, 1, 1, TimeUnit.SECONDS);
     watchdog.scheduleWithFixedDelay(this::saveRecoveredSpools, 0, 1, TimeUnit.SECONDS);
     watchdog.scheduleWithFixedDelay(this::importLegacyRecordings, 0, 1, TimeUnit.SECONDS);
@@ -80,24 +89,63 @@ final class FeedHost implements AutoCloseable {
   void startFeed(Context context, Clip clip, Command command, RateLimiter limiter)
       throws IOException {
     FanFeed feed = admitFeed(context, clip, limiter);
-    becomeHost(feed, command);
+    try {
+      becomeHost(feed, command);
+    } catch (CommandException e) {
+      throw e.toResult().status() == CommandResult.Status.LIMIT_REACHED
+          ? createRetryError(context, e.toResult().message())
+          : e;
+    }
     activateFeed(feed, command instanceof Command.MoveFeed);
   }
 
   /**
    * Ends a feed that has lost its transcoder. An approved one ends once this replica has saved its
-   * remaining video, by the returned transcoder.
+   * remaining video, by the returned transcoder. If that cannot start, the feed stays open.
    */
-  @Nullable FanFeed endOrphan(Clip clip, String reason) throws IOException {
+  @Nullable FanFeed endOrphan(Clip clip, String reason) {
     if (clip.state() == Clip.State.PENDING) {
       endFeed(clip.name(), clip.feed().hostId(), reason);
       return null;
     }
-    FanFeed feed = addRecording(clip);
+    FanFeed feed;
+    try {
+      if (!hasRecoverySpace(clip.name())) {
+        throw new IOException(NO_SPACE_REASON);
+      }
+      feed = addRecording(clip);
+    } catch (IOException e) {
+      logger
+          .atWarn()
+          .addKeyValue("feed", clip.name())
+          .addKeyValue("reason", e.getMessage())
+          .log("cannot recover a fan feed");
+      moveToPeer(clip.name());
+      return null;
+    }
     becomeHost(feed, new Command.MoveFeed(clip.name(), replicaId));
     feed.abort(reason);
     activateFeed(feed, /* resuming= */ true);
     return feed;
+  }
+
+  /** Makes a healthy peer the feed's host, if there is one and this replica still is the host. */
+  void handOverFeed(String name) {
+    try {
+      if (isCurrentHost(name)) {
+        moveToPeer(name);
+      }
+    } catch (CommandException e) {
+      logger.debug("cannot hand over feed {} now: {}", name, e.getMessage());
+    }
+  }
+
+  /** The peer has no transcoder yet, so it treats the feed as an orphan. */
+  private void moveToPeer(String name) {
+    int peerId = monitor.findHealthyPeerId();
+    if (peerId >= 0) {
+      replica.executeCommand(new Command.MoveFeed(name, peerId));
+    }
   }
 
   /**
@@ -135,13 +183,30 @@ final class FeedHost implements AutoCloseable {
             .filter(id -> id != clip.phoneId())
             .distinct()
             .count()
-        >= MAX_FEED_COUNT) {
-      context.header("Retry-After", "10");
-      throw new ServiceUnavailableResponse(
-          "this replica already hosts its limit of " + MAX_FEED_COUNT + " live feeds");
+        >= FeedPlanner.MAX_FEED_COUNT) {
+      throw createRetryError(context, FeedPlanner.LIMIT_REASON);
+    }
+    if (clip.state() == Clip.State.PENDING) {
+      FeedSpace.checkUnapprovedSpace(replica);
+    } else if (!hasRecoverySpace(clip.name())) {
+      throw createRetryError(context, NO_SPACE_REASON);
     }
     limiter.acquireToken(context);
     return addRecording(clip);
+  }
+
+  private static ServiceUnavailableResponse createRetryError(Context context, String reason) {
+    context.header("Retry-After", "10");
+    return new ServiceUnavailableResponse(reason);
+  }
+
+  private boolean hasRecoverySpace(String name) throws IOException {
+    List<StoredRecording> stored =
+        replica.queryMatch(match -> match.getRecordings().listRecordings(name)).stream()
+            .filter(recording -> !isTranscoding(recording.id()))
+            .toList();
+    return Files.getFileStore(replica.getOptions().getTemporaryDirectory()).getUsableSpace()
+        >= FeedSpace.getRecoveryBytes(stored);
   }
 
   private synchronized FanFeed addRecording(Clip clip) throws IOException {
@@ -243,6 +308,14 @@ final class FeedHost implements AutoCloseable {
     return feed == null || feed.isFinished() || feed.isReleased() ? null : feed;
   }
 
+  private void sampleReplicas() {
+    try {
+      monitor.addSample(replica.listStoringReplicaIds());
+    } catch (RuntimeException e) {
+      logger.debug("cannot sample the replicas now", e);
+    }
+  }
+
   private void checkFeeds() {
     try {
       feeds.values().removeIf(FanFeed::isFinished);
@@ -252,6 +325,12 @@ final class FeedHost implements AutoCloseable {
       }
       // A feed that has started by now is in the list below, with its current host.
       List<FanFeed> started = recordings.stream().filter(FanFeed::isRunning).toList();
+      if (monitor.isDiskFull() && monitor.findHealthyPeerId() >= 0) {
+        // A spool would take the log's reserve, and then discard video.
+        started.forEach(FanFeed::abandonRecordings);
+        listOpenClips().forEach(clip -> handOverFeed(clip.name()));
+        return;
+      }
       boolean available = isAvailable();
       started.forEach(feed -> feed.abortIfTimedOut(available));
       List<Clip> openClips = listOpenClips();
@@ -297,7 +376,7 @@ final class FeedHost implements AutoCloseable {
       if (hostId == replicaId
           ? findFeed(clip.name()) == null && !isRecovering(clip.name())
           : status.role() == ReplicaStatus.Role.LEADER
-              && !status.reachablePeerIds().contains(hostId)) {
+              && (!status.reachablePeerIds().contains(hostId) || monitor.isDegraded(hostId))) {
         orphans.put(clip, orphanSecondsByClip.getOrDefault(clip, 0) + 1);
       }
     }
@@ -305,17 +384,11 @@ final class FeedHost implements AutoCloseable {
     orphans.forEach(
         (clip, seconds) -> {
           if (seconds > RESUME_TIMEOUT.toSeconds()) {
-            endExpiredOrphan(clip);
+            endOrphan(clip, LOST_REASON);
+            // A recovery that could not start is repeated after another timeout.
+            orphans.replace(clip, 0);
           }
         });
-  }
-
-  private void endExpiredOrphan(Clip clip) {
-    try {
-      endOrphan(clip, LOST_REASON);
-    } catch (IOException noTranscoder) {
-      endFeed(clip.name(), clip.feed().hostId(), LOST_REASON);
-    }
   }
 
   /** Leaves the feeds open, so that their fans can resume them on another replica. */

@@ -43,6 +43,7 @@ public final class FeedRoutes implements AutoCloseable {
 
   private final OriginReplica replica;
   private final OriginOptions options;
+  private final ReplicaMonitor monitor;
   private final FeedHost host;
   private final PeerForwarder forwarder;
   private final PieceReader pieces = new PieceReader(Runtime.getRuntime().maxMemory());
@@ -54,7 +55,8 @@ public final class FeedRoutes implements AutoCloseable {
     this.replica = replica;
     options = replica.getOptions();
     forwarder = new PeerForwarder(replica, List.of("Content-Type", "Retry-After", AGE_HEADER));
-    host = new FeedHost(replica);
+    monitor = new ReplicaMonitor(options.replicaId(), options.venue().origins().size());
+    host = new FeedHost(replica, monitor);
   }
 
   public void addRoutes(ApiRouter router) {
@@ -62,6 +64,7 @@ public final class FeedRoutes implements AutoCloseable {
     router.addFanRoute("POST feeds/{name}/resume", this::resumeFeed);
     router.addTransferRoute("POST feeds/{name}/data", this::receivePiece);
     router.addFanRoute("DELETE feeds/{name}", this::receiveEndRequest);
+    router.allowReplicaToken("POST feeds/{name}/resume");
     router.allowReplicaToken("POST feeds/{name}/data");
     router.allowReplicaToken("DELETE feeds/{name}");
   }
@@ -81,8 +84,13 @@ public final class FeedRoutes implements AutoCloseable {
     ClipRoutes.sendClip(replica, context.status(HttpStatus.CREATED), clip.name());
   }
 
-  private void resumeFeed(Context context) throws IOException {
+  private void resumeFeed(Context context) throws IOException, InterruptedException {
     Clip clip = getOwnClip(context);
+    int peerId = monitor.findHealthyPeerId();
+    if (monitor.isDiskFull() && peerId >= 0) {
+      forwarder.forwardRequest(context, peerId, new byte[0]);
+      return;
+    }
     host.startFeed(
         context, clip, new Command.MoveFeed(clip.name(), options.replicaId()), resumeLimiter);
     ClipRoutes.sendClip(replica, context, clip.name());
@@ -139,7 +147,7 @@ public final class FeedRoutes implements AutoCloseable {
   }
 
   /** Succeeds only once the feed has ended with all of its video saved. */
-  private void endFeed(Context context) throws IOException, InterruptedException {
+  private void endFeed(Context context) throws InterruptedException {
     Clip clip = getOwnClip(context);
     String name = clip.name();
     FanFeed feed = clip.feed().hostId() == options.replicaId() ? host.findFeed(name) : null;
@@ -215,16 +223,16 @@ public final class FeedRoutes implements AutoCloseable {
     return video;
   }
 
-  /**
-   * Runs {@code handler} here, unless the path parameter {@code name} is a reachable peer's feed.
-   */
+  /** Runs {@code handler} here, unless the path parameter {@code name} is a healthy peer's feed. */
   public Handler routeToHost(Handler handler) {
     return context -> runOnHost(context, new byte[0], handler);
   }
 
   private void runOnHost(Context context, byte[] body, Handler handler) throws Exception {
     int hostId = findHostId(context.pathParam("name"));
-    if (hostId != options.replicaId() && forwarder.isReachable(hostId)) {
+    if (hostId != options.replicaId()
+        && forwarder.isReachable(hostId)
+        && !monitor.isDegraded(hostId)) {
       forwarder.forwardRequest(context, hostId, body);
     } else {
       handler.handle(context);

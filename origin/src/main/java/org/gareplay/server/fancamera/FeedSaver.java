@@ -31,11 +31,8 @@ import org.slf4j.LoggerFactory;
 final class FeedSaver {
   static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
-  /** Twice the log's reserve. Approved video may use space that new submissions may not. */
-  private static final long MIN_FREE_BYTES = 128 << 20;
-
-  /** The delays between them double from 1 s, and add up to 2 minutes. */
-  private static final int MAX_ATTEMPT_COUNT = 8;
+  /** The delays between them double from 1 s. Another replica then takes over. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   private static final Logger logger = LoggerFactory.getLogger(FeedSaver.class);
 
@@ -117,7 +114,11 @@ final class FeedSaver {
     }
   }
 
-  /** Saves the unsaved video of {@code recordings}, in order. Waits through any outage. */
+  /**
+   * Saves the unsaved video of {@code recordings}, in order. Waits through any outage.
+   *
+   * @throws IOException if this replica's disk or transcoder fails, which leaves the pieces stored
+   */
   void saveStoredRecordings(List<StoredRecording> recordings)
       throws IOException, InterruptedException {
     for (StoredRecording recording : recordings) {
@@ -144,15 +145,20 @@ final class FeedSaver {
     OBSOLETE
   }
 
-  private FileState awaitFile(StoredRecording recording, Path file) throws InterruptedException {
+  private FileState awaitFile(StoredRecording recording, Path file)
+      throws IOException, InterruptedException {
     for (; !cancelled; LockSupport.parkNanos(RETRY_INTERVAL.toNanos())) {
       try {
-        return RecordingReader.writeFile(replica, recording, file, MIN_FREE_BYTES)
+        return RecordingReader.writeFile(
+                replica, recording, file, FeedSpace.MIN_RECOVERY_FREE_BYTES)
             ? FileState.COMPLETE
             : FileState.TRUNCATED;
-      } catch (IOException | CommandException e) {
-        if (e instanceof CommandException refusal && !isTransient(refusal)) {
+      } catch (CommandException e) {
+        if (!isTransient(e)) {
           break;
+        }
+        if (e.toResult().status() == CommandResult.Status.DISK_FULL) {
+          throw new IOException(e.getMessage(), e);
         }
         logger.debug("cannot read a recording of feed {} now: {}", name, e.getMessage());
       }
@@ -183,7 +189,10 @@ final class FeedSaver {
       behind = false;
       if (publishChunks(source, cancelled ? null : readChunk(source), false, () -> false)) {
         IOException failure = source.getFailure();
-        if (failure != null && !(failure instanceof InvalidVideoException) && !lastAttempt) {
+        if (failure != null && !(failure instanceof InvalidVideoException)) {
+          if (lastAttempt) {
+            throw failure;
+          }
           return false;
         }
         finishRecording(source, truncated || failure != null);

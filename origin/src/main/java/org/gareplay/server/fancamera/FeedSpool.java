@@ -19,6 +19,8 @@ import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.RecordingChange;
+import org.gareplay.server.origin.state.StoredRecording;
+import org.gareplay.server.publisher.InterruptedSegments;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.publisher.WithheldFiles;
@@ -68,8 +70,23 @@ final class FeedSpool implements AutoCloseable {
     return new FeedSpool(replica, Files.createTempDirectory(parent, name + "."), publisher -> {});
   }
 
-  /** Opens a directory of {@link #listDirectories}, to send what it holds. */
+  /**
+   * Opens a directory of {@link #listDirectories}, to send what it holds. An interrupted segment is
+   * left to the recovery of its recording, whose whole version it would otherwise displace.
+   */
   static FeedSpool reopen(OriginReplica replica, Path directory) throws IOException {
+    String name = getFeedName(directory);
+    List<StoredRecording> stored =
+        replica.queryMatch(match -> match.getRecordings().listRecordings(name));
+    InterruptedSegments.deleteLastSegment(
+        directory,
+        name,
+        token ->
+            stored.stream()
+                .anyMatch(
+                    recording ->
+                        recording.checkpoint() != null
+                            && recording.id() == RecordingIds.getRecordingId(token)));
     return new FeedSpool(replica, directory, Publisher::setDrainOnly);
   }
 

@@ -11,12 +11,26 @@ import org.jspecify.annotations.Nullable;
  * sender.
  */
 final class FeedTimeouts {
-  private static final int IDLE_TIMEOUT_SECONDS = 15;
+  /** Covers an outage of 15 s, and the sender's reconnection after it. */
+  private static final int IDLE_TIMEOUT_SECONDS = 20;
+
+  private static final int PICTURE_TIMEOUT_SECONDS = 15;
   private static final Duration APPROVAL_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration MAX_DURATION = Duration.ofMinutes(15);
 
   /** Video leaves the transcoder in real time, so this bounds how far a sender may be ahead. */
-  private static final int FLUSH_TIMEOUT_SECONDS = 75;
+  private static final int MAX_FLUSHED_MS = 75_000;
+
+  private static final int STALL_TIMEOUT_SECONDS = 75;
+
+  /** The progress of the transcoder of an ended input. */
+  enum FlushState {
+    RUNNING,
+    /** Its output proves that the sender was too far ahead. */
+    AHEAD,
+    /** It has no output, which is not the sender's fault. */
+    STALLED
+  }
 
   /** The creation of the feed, so that a resumption extends no limit. */
   private final long startNs;
@@ -24,7 +38,11 @@ final class FeedTimeouts {
   /** Negative while the sender has the time of a resumption. */
   private final AtomicInteger idleSeconds = new AtomicInteger();
 
-  private int flushSeconds;
+  /** The output since the last call of {@link #countFlushSecond}. */
+  private final AtomicInteger transcodedMs = new AtomicInteger();
+
+  private int flushedMs;
+  private int stalledSeconds;
 
   FeedTimeouts(Duration feedAge) {
     startNs = System.nanoTime() - feedAge.toNanos();
@@ -38,13 +56,20 @@ final class FeedTimeouts {
     idleSeconds.set(IDLE_TIMEOUT_SECONDS - (int) FeedHost.RESUME_TIMEOUT.toSeconds());
   }
 
-  void onChunkTranscoded() {
+  void onChunkTranscoded(int durationMs) {
+    transcodedMs.addAndGet(durationMs);
     idleSeconds.updateAndGet(seconds -> Math.min(seconds, 0));
   }
 
-  /** Returns whether the transcoder of an ended input has run for too long. */
-  boolean countFlushSecond() {
-    return ++flushSeconds > FLUSH_TIMEOUT_SECONDS;
+  FlushState countFlushSecond() {
+    int outputMs = transcodedMs.getAndSet(0);
+    // More than a second of output is from before the flush, or catches up on a delay.
+    flushedMs += Math.min(outputMs, 1000);
+    stalledSeconds = outputMs > 0 ? 0 : stalledSeconds + 1;
+    if (flushedMs > MAX_FLUSHED_MS) {
+      return FlushState.AHEAD;
+    }
+    return stalledSeconds > STALL_TIMEOUT_SECONDS ? FlushState.STALLED : FlushState.RUNNING;
   }
 
   /**
@@ -56,9 +81,11 @@ final class FeedTimeouts {
       boolean awaitingSender, Duration picturelessDuration, Clip.State state) {
     long ageNs = System.nanoTime() - startNs;
     if (idleSeconds.updateAndGet(seconds -> awaitingSender ? seconds + 1 : Math.min(seconds, 0))
-            > IDLE_TIMEOUT_SECONDS
-        || picturelessDuration.toSeconds() >= IDLE_TIMEOUT_SECONDS) {
+        > IDLE_TIMEOUT_SECONDS) {
       return "the camera sent no video for " + IDLE_TIMEOUT_SECONDS + " s";
+    }
+    if (picturelessDuration.toSeconds() >= PICTURE_TIMEOUT_SECONDS) {
+      return "the camera sent no video for " + PICTURE_TIMEOUT_SECONDS + " s";
     }
     if (state == Clip.State.PENDING && ageNs > APPROVAL_TIMEOUT.toNanos()) {
       return "the camera was not approved within " + APPROVAL_TIMEOUT.toMinutes() + " minutes";

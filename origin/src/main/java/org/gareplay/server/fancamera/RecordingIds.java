@@ -17,8 +17,12 @@ public final class RecordingIds {
     return recordingId >> REPLICA_BITS;
   }
 
+  static long getRecordingId(long segmentToken) {
+    return segmentToken >>> POSITION_BITS;
+  }
+
   /** Is equal on all replicas, so the origin saves a segment once, whoever transcodes it. */
-  static long getSegmentToken(long recordingId, long positionMs) {
+  public static long getSegmentToken(long recordingId, long positionMs) {
     return recordingId << POSITION_BITS | positionMs;
   }
 }

@@ -2,15 +2,13 @@ package org.gareplay.server.fancamera;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Arrays;
-import org.gareplay.server.api.SegmentFiles;
+import java.util.function.BooleanSupplier;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandException;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.RecordingChange.Checkpoint;
-import org.gareplay.server.origin.state.FanUpload;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
@@ -22,24 +20,24 @@ final class RecordingWriter {
   private final OriginReplica replica;
   private final String feedName;
   private final long recordingId;
+  private final BooleanSupplier approved;
   private ByteArrayOutputStream uncommitted = new ByteArrayOutputStream();
   private int committedByteCount;
   private boolean checkpointCommitted;
   private boolean closed;
 
-  RecordingWriter(OriginReplica replica, String feedName, long recordingId) {
+  RecordingWriter(
+      OriginReplica replica, String feedName, long recordingId, BooleanSupplier approved) {
     this.replica = replica;
     this.feedName = feedName;
     this.recordingId = recordingId;
+    this.approved = approved;
   }
 
   /** Bounds the buffer. Must succeed before each {@link #addBytes}. */
   synchronized void commitFullPieces() throws IOException {
-    if (!checkpointCommitted) {
-      SegmentFiles.checkFreeSpace(
-          Files.getFileStore(replica.getOptions().dataDirectory()),
-          "a feed",
-          FanUpload.MIN_FREE_BYTES);
+    if (!approved.getAsBoolean()) {
+      FeedSpace.checkUnapprovedSpace(replica);
     }
     while (uncommitted.size() >= AddPiece.MAX_BYTES) {
       commitPiece(null);

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.gareplay.protocol.access.TicketRegistry;
@@ -333,6 +334,11 @@ public final class Origin {
    */
   public void awaitCurrent(long nowUs, Consumer<CommandResult> callback) {
     handleEvent(nowUs, () -> barrier.awaitCurrent(callback));
+  }
+
+  /** See {@link ReplicatedLog#listStoringReplicaIds}. */
+  public Set<Integer> listStoringReplicaIds() {
+    return log.listStoringReplicaIds();
   }
 
   /** Returns whether no majority has confirmed this replica's state for several seconds. */

@@ -250,6 +250,12 @@ public final class OriginReplica implements AutoCloseable {
         .requireOk();
   }
 
+  /** Blocks; see {@link Origin#listStoringReplicaIds}. */
+  public Set<Integer> listStoringReplicaIds() {
+    return NodeRunner.<Set<Integer>>awaitResult(
+        callOrigin((nowUs, result) -> result.complete(origin.listStoringReplicaIds())));
+  }
+
   /** Blocks; see {@link Origin#isLagging}. */
   public boolean isLagging() {
     return NodeRunner.<Boolean>awaitResult(

@@ -522,7 +522,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: resumeFeed
-      summary: After a 412, start a new transcoder on this replica. Send a new recording from offset 0.
+      summary: After a 412, start a new transcoder on this replica, or on a peer if its disk is full. Send a new recording from offset 0.
       security: [adminToken: [], ticketToken: []]
       responses:
         "200": {$ref: "#/components/responses/Clip"}

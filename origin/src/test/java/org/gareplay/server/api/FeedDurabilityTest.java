@@ -446,6 +446,7 @@ class FeedDurabilityTest {
         .containsExactlyInAnyOrder(
             "GET clips/{name}/thumbnail",
             "GET clips/{name}/preview",
+            "POST feeds/{name}/resume",
             "POST feeds/{name}/data",
             "DELETE feeds/{name}");
   }

@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.gareplay.media.CaptureChunk;
@@ -20,8 +21,11 @@ import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.fancamera.RecordingIds;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.message.OriginMessage;
+import org.gareplay.server.origin.entry.Clip;
+import org.gareplay.server.origin.state.StoredRecording;
 import org.gareplay.server.publisher.WithheldFiles;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.Frames;
@@ -138,6 +142,50 @@ class FeedLossTest {
   }
 
   @Test
+  void shouldTakeOverFromAHostWhoseDiskHangs() throws Exception {
+    sendPiece(0, VIDEO.length);
+    origins.minSyncsUs.set(0, 40_000_000);
+    String route = "POST feeds/" + name + "/data?offset=" + VIDEO.length;
+
+    waitUntil(() -> origins.sendRequest(1, fan, route).statusCode() == 412);
+    origins.minSyncsUs.set(0, 0);
+
+    assertThat(endFeed(1).statusCode()).isEqualTo(200);
+    assertThat(measureSavedMs(1)).isEqualTo(DURATION_MS);
+  }
+
+  @Test
+  void shouldHandOverARecoveryThatFailsWithAnIoError() throws Exception {
+    sendPiece(0, VIDEO.length);
+    origins.servers[0].close();
+    Files.createFile(origins.getDataDirectory(1).resolve("gareplay-feeds"));
+
+    assertThat(endFeed(1).statusCode()).isEqualTo(200);
+    assertThat(measureSavedMs(1)).isEqualTo(DURATION_MS);
+  }
+
+  @Test
+  void shouldLeaveAnInterruptedSegmentOfASpoolToTheRecovery() throws Exception {
+    sendPiece(0, VIDEO.length);
+    List<StoredRecording> stored =
+        origins
+            .servers[0]
+            .getReplica()
+            .queryMatch(match -> match.getRecordings().listRecordings(name));
+    origins.servers[0].close();
+    Path spool = origins.getDataDirectory(0).resolve("gareplay-feeds/" + name + ".1");
+    long token = RecordingIds.getSegmentToken(stored.get(0).id(), DURATION_MS - 2000);
+    Files.write(
+        Files.createDirectories(spool).resolve("0".repeat(16) + ".spool"),
+        encodeSpoolFile(token, Clip.Feed.FORMAT, 100, /* endOfSegment= */ false));
+    origins.startServer(0);
+    waitUntil(() -> Files.notExists(spool));
+
+    assertThat(endFeed(0).statusCode()).isEqualTo(200);
+    assertThat(measureSavedMs(0)).isEqualTo(DURATION_MS);
+  }
+
+  @Test
   void shouldRefuseAPieceWithoutAnOffset() throws Exception {
     HttpResponse<byte[]> response =
         origins.sendRequest(1, fan, "POST feeds/" + name + "/data", VIDEO);
@@ -153,12 +201,7 @@ class FeedLossTest {
     endFeed(0);
     origins.servers[0].close();
     Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
-    WireWriter chunk = new WireWriter().writeInt8(4).writeString(name).writeInt64(77).writeInt64(0);
-    StreamFormats.writeFormat(chunk, StreamFormat.BASIC);
-    chunk.writeInt64(-1).writeInt64(-1).writeInt64(0).writeInt32(0).writeBoolean(false);
-    LayerChunk layers = new LayerChunk(new byte[10], new byte[10], 2000, true);
-    byte[] file =
-        Frames.encodeFrame(OriginMessage.writeChunk(chunk, new CaptureChunk(layers)).toByteArray());
+    byte[] file = encodeSpoolFile(77, StreamFormat.BASIC, 2000, /* endOfSegment= */ true);
     Files.write(
         WithheldFiles.getPath(Files.createDirectories(spools.resolve(name + ".1")), 1), file);
     Files.createDirectories(spools.resolve(name + ".2"));
@@ -169,6 +212,19 @@ class FeedLossTest {
     assertThat(
             origins.sendRequest(1, origins.adminToken, "GET feeds/" + name + "/withheld/77").body())
         .isEqualTo(file);
+  }
+
+  private byte[] encodeSpoolFile(
+      long token, StreamFormat format, int durationMs, boolean endOfSegment) {
+    WireWriter chunk =
+        new WireWriter().writeInt8(4).writeString(name).writeInt64(token).writeInt64(0);
+    StreamFormats.writeFormat(chunk, format);
+    chunk.writeInt64(-1).writeInt64(-1).writeInt64(0).writeInt32(0).writeBoolean(false);
+    LayerChunk layers = new LayerChunk(new byte[10], new byte[10], durationMs, endOfSegment);
+    CaptureChunk capture =
+        new CaptureChunk(
+            Collections.nCopies(format.getRenditionCount(), layers), /* keyFrame= */ true);
+    return Frames.encodeFrame(OriginMessage.writeChunk(chunk, capture).toByteArray());
   }
 
   private void assertEndNamesLoss(int id, String expectedText) throws Exception {

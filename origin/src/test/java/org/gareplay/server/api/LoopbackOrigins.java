@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.gareplay.protocol.record.Manifest;
@@ -47,6 +48,9 @@ final class LoopbackOrigins implements AutoCloseable {
 
   /** What each replica adds to its monotonic clock from its next start. */
   final long[] clockOffsetsUs = new long[3];
+
+  /** The least time that each replica's next disk syncs take. */
+  final AtomicLongArray minSyncsUs = new AtomicLongArray(3);
 
   /** Receives the replica id, on its event loop. */
   volatile BiConsumer<Integer, SignedRecord> publicationListener = (id, record) -> {};
@@ -108,7 +112,7 @@ final class LoopbackOrigins implements AutoCloseable {
                     ServerClock::getWallClockOffsetUs,
                     record -> publicationListener.accept(id, record),
                     () -> isolatedIds.contains(id),
-                    () -> 0)));
+                    () -> minSyncsUs.get(id))));
   }
 
   Path getDataDirectory(int id) {

@@ -3,9 +3,11 @@ package org.gareplay.server.publisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.storage.Directories;
@@ -51,16 +53,17 @@ public final class WithheldFiles {
 
   /** Returns the duration of the intact chunks in {@code file}, a segment of {@code stream}. */
   public static int parseDurationMs(byte[] file, String stream) {
-    int durationMs = 0;
+    return parseChunks(file, stream).stream().mapToInt(CaptureChunk::getDurationMs).sum();
+  }
+
+  static List<CaptureChunk> parseChunks(byte[] file, String stream) {
+    List<CaptureChunk> chunks = new ArrayList<>();
     int offset = 0;
     for (WireReader frame; (frame = Frames.openFrame(file, offset, Integer.MAX_VALUE)) != null; ) {
       offset += Frames.HEADER_BYTES + frame.getRemaining();
-      durationMs +=
-          Spool.parseFields(frame, CaptureContext.Source.RELEASED, stream, 0)
-              .chunk()
-              .getDurationMs();
+      chunks.add(Spool.parseFields(frame, CaptureContext.Source.RELEASED, stream, 0).chunk());
     }
-    return durationMs;
+    return chunks;
   }
 
   /** Returns the stream of the spool's withheld segments, if one has an intact chunk. */

@@ -1,6 +1,8 @@
 package org.gareplay.server.replication;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.gareplay.server.replication.PeerStatus.Flag;
 import org.gareplay.server.storage.Disk;
 
@@ -78,6 +80,15 @@ final class ReplicaHealth {
     return peers.isHeardWith(replicaId, Flag.ACCEPTS_ENTRIES)
         && !peers.isHeardWith(replicaId, Flag.DISK_FULL)
         && replicaId != store.findBlockedId();
+  }
+
+  Set<Integer> listStoringReplicaIds() {
+    Set<Integer> replicaIds = new HashSet<>(peers.getPeerIds());
+    replicaIds.removeIf(id -> !acceptsBlobs(id) || !peers.isHeardWith(id, Flag.CAUGHT_UP));
+    if (!diskFull) {
+      replicaIds.add(context.getConfig().replicaId());
+    }
+    return Set.copyOf(replicaIds);
   }
 
   /** Returns whether no peer can store a blob, but a full one can store entries without. */

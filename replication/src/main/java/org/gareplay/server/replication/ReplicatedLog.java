@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -367,6 +368,11 @@ public final class ReplicatedLog {
       return spaceProblem;
     }
     return filesCopied || progress.getProblem() != null ? progress.getProblem() : COPYING_PROBLEM;
+  }
+
+  /** Returns the peers that can store a blob now, and this replica unless its disk is full. */
+  public Set<Integer> listStoringReplicaIds() {
+    return health.listStoringReplicaIds();
   }
 
   /** Returns why the leader has no space for another entry, or null if it has. */

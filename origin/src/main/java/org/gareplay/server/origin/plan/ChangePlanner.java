@@ -128,6 +128,7 @@ public final class ChangePlanner {
     if (upload == null) {
       catalogue.checkNameIsFree(clip.name());
     }
+    FeedPlanner.checkFeedLimit(catalogue, clip);
     Clip planned = upload == null ? clip : uploads.planResult(clip);
     if (!clip.listSegments().stream().allMatch(state::isSaved)) {
       throw new CommandException(
