@@ -205,7 +205,7 @@ class DialogPageTest extends PageFixture {
 
     // Like a duplicate, an opened window gets a copy of the session storage.
     Page duplicate = page.waitForPopup(() -> page.evaluate("void window.open(location.href)"));
-    duplicate.waitForFunction("document.getElementById('start-feed')?.onclick");
+    duplicate.waitForLoadState();
     int expectedCount = sliceCount.get() + 2;
     page.waitForCondition(() -> sliceCount.get() >= expectedCount);
 

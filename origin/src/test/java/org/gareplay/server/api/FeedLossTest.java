@@ -23,6 +23,7 @@ import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.fancamera.RecordingIds;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.message.OriginMessage;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.state.StoredRecording;
@@ -41,8 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class FeedLossTest {
   private static final int DURATION_MS = 12_000;
-  private static final byte[] VIDEO =
-      BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, DURATION_MS / 2000).toMp4();
+  private static final Recording RECORDING =
+      BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, DURATION_MS / 2000);
+  private static final byte[] VIDEO = RECORDING.toMp4();
 
   @TempDir Path directory;
   private LoopbackOrigins origins;
@@ -176,8 +178,7 @@ class FeedLossTest {
     Path spool = origins.getDataDirectory(0).resolve("gareplay-feeds/" + name + ".1");
     long token = RecordingIds.getSegmentToken(stored.get(0).id(), DURATION_MS - 2000);
     Files.write(
-        Files.createDirectories(spool).resolve("0".repeat(16) + ".spool"),
-        encodeSpoolFile(token, Clip.Feed.FORMAT, 100, /* endOfSegment= */ false));
+        Files.createDirectories(spool).resolve("0".repeat(16) + ".spool"), encodeSpoolFile(token));
     origins.startServer(0);
     waitUntil(() -> Files.notExists(spool));
 
@@ -201,7 +202,7 @@ class FeedLossTest {
     endFeed(0);
     origins.servers[0].close();
     Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
-    byte[] file = encodeSpoolFile(77, StreamFormat.BASIC, 2000, /* endOfSegment= */ true);
+    byte[] file = encodeSpoolFile(77);
     Files.write(
         WithheldFiles.getPath(Files.createDirectories(spools.resolve(name + ".1")), 1), file);
     Files.createDirectories(spools.resolve(name + ".2"));
@@ -214,13 +215,14 @@ class FeedLossTest {
         .isEqualTo(file);
   }
 
-  private byte[] encodeSpoolFile(
-      long token, StreamFormat format, int durationMs, boolean endOfSegment) {
+  /** Returns a spool file with only the first chunk of a segment. */
+  private byte[] encodeSpoolFile(long token) {
+    StreamFormat format = Clip.Feed.FORMAT;
     WireWriter chunk =
         new WireWriter().writeInt8(4).writeString(name).writeInt64(token).writeInt64(0);
     StreamFormats.writeFormat(chunk, format);
     chunk.writeInt64(-1).writeInt64(-1).writeInt64(0).writeInt32(0).writeBoolean(false);
-    LayerChunk layers = new LayerChunk(new byte[10], new byte[10], durationMs, endOfSegment);
+    LayerChunk layers = RECORDING.segments().get(0).get(0).renditions().get(0);
     CaptureChunk capture =
         new CaptureChunk(
             Collections.nCopies(format.getRenditionCount(), layers), /* keyFrame= */ true);
