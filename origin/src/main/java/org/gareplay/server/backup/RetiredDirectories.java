@@ -12,13 +12,17 @@ import java.util.function.Consumer;
 import org.gareplay.server.origin.entry.Change;
 import org.gareplay.server.origin.entry.LaterRestrictions;
 import org.gareplay.server.origin.entry.MatchEntry;
+import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.ReadOnlyDisk;
 
 /** Reads what {@code match new} has moved out of a data directory. */
 final class RetiredDirectories {
-  private record ClipIdentity(String name, long createdAtMs) {}
+  /**
+   * {@code creationId} is the time of a clip's creation, or the request id of an upload's start.
+   */
+  private record Identity(String name, long creationId) {}
 
   private RetiredDirectories() {}
 
@@ -36,21 +40,29 @@ final class RetiredDirectories {
     if (copies.isEmpty()) {
       return later;
     }
-    Set<ClipIdentity> storedClips = new HashSet<>();
-    visitChanges(backupDisk, change -> identifyClip(change).ifPresent(storedClips::add));
+    Set<Identity> stored = new HashSet<>();
+    visitChanges(backupDisk, change -> identifySubject(change).ifPresent(stored::add));
     for (ReadOnlyDisk copy : copies) {
       // After a restore, a name can belong to another clip than in the retired history.
+      Set<String> sharedClipNames = new HashSet<>();
       Set<String> sharedNames = new HashSet<>();
+      LaterRestrictions found =
+          new LaterRestrictions(later.serialsByPhoneId(), new HashSet<>(), new HashSet<>());
       visitChanges(
           copy,
           change -> {
-            identifyClip(change)
-                .filter(storedClips::contains)
-                .ifPresent(identity -> sharedNames.add(identity.name()));
-            if (change.clip() == null || sharedNames.contains(change.clip().name())) {
-              later.addChange(change);
-            }
+            found.addChange(change);
+            identifySubject(change)
+                .filter(stored::contains)
+                .ifPresent(
+                    identity ->
+                        (change.clip() == null ? sharedNames : sharedClipNames).add(identity.name));
           });
+      sharedNames.addAll(sharedClipNames);
+      found.clipNames().stream().filter(sharedClipNames::contains).forEach(later.clipNames()::add);
+      found.deletedUploadNames().stream()
+          .filter(sharedNames::contains)
+          .forEach(later.deletedUploadNames()::add);
     }
     visitChanges(backupDisk, later::removeChange);
     return later;
@@ -60,9 +72,11 @@ final class RetiredDirectories {
     StoredLog.visitPayloads(disk, payload -> visitor.accept(MatchEntry.parseChange(payload)));
   }
 
-  private static Optional<ClipIdentity> identifyClip(Change change) {
-    return Optional.ofNullable(change.clip())
-        .map(clip -> new ClipIdentity(clip.name(), clip.createdAtMs()));
+  private static Optional<Identity> identifySubject(Change change) {
+    return change.recording() instanceof UploadChange.Start start
+        ? Optional.of(new Identity(start.clipName(), change.requestId()))
+        : Optional.ofNullable(change.clip())
+            .map(clip -> new Identity(clip.name(), clip.createdAtMs()));
   }
 
   /** Those beside {@code dataDirectory} include other replicas', which may have stopped later. */

@@ -9,8 +9,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.server.backup.Backups;
+import org.gareplay.server.backup.DirectoryRotation;
 import org.gareplay.server.publisher.PublisherClient;
 import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyDirectory;
 import org.junit.jupiter.api.Test;
 
 /** This release adds uploads in pieces, moments, accounts, seats and withheld video. */
@@ -114,6 +118,26 @@ class ReleaseA869f147FixtureTest extends EncryptedReleaseFixtureSuite {
                           match.isSaved(
                               match.getCatalogue().getClip(PUBLISHED_UPLOAD).firstSegment())))
           .isFalse();
+    }
+  }
+
+  @Test
+  void shouldRepeatTheDeletionOfAnUploadThatTheBackupHoldsUnchecked() throws Exception {
+    Path venue = directory.resolve("later");
+    Backups backups = new Backups(new KeyDirectory(venue.resolve("keys")).readSigningKey());
+    List<Path> replicas =
+        IntStream.range(0, 3).mapToObj(id -> venue.resolve("origin-" + id)).toList();
+    int restoredId = backups.createBackup(replicas, venue.resolve("backup")).replicaId();
+    try (LoopbackOrigins origins = new LoopbackOrigins(venue)) {
+      origins.requestAsOperator(0, "DELETE uploads/" + findUpload("checking").name);
+    }
+    DirectoryRotation.rotateDirectories(
+        replicas, ".until-1", DirectoryRotation.Revocations.ALL, (source, target) -> {});
+
+    backups.restoreBackup(venue.resolve("backup"), replicas.get(restoredId));
+
+    try (LoopbackOrigins origins = new LoopbackOrigins(venue)) {
+      assertThat(requestUpload(origins, "checking").path("state").asText()).isEqualTo("deleted");
     }
   }
 

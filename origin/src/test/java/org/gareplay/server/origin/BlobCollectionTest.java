@@ -98,6 +98,25 @@ class BlobCollectionTest {
   }
 
   @Test
+  void shouldKeepTheFilesOfADamagedLogBesideAnOlderOne() {
+    try (VirtualCluster cluster = new VirtualCluster(1, 1, VirtualCluster.SHORT_FORMAT)) {
+      cluster.advanceMs(3000);
+      VirtualCluster.Node node = cluster.nodes.get(0);
+      byte[] olderLog = node.disk.readBytes("log", 0, (int) node.disk.getSize("log"));
+      cluster.advanceMs(3000);
+      List.of(VirtualCluster.PUBLISHER, VirtualCluster.EDGE, 0).forEach(cluster::crashNode);
+      Set<String> expected = listBlobs(cluster, 0);
+      node.disk.renameFile("log", "log.damaged");
+      node.disk.appendBytes("log", olderLog);
+
+      cluster.startNode(0);
+      cluster.advanceMs(8000);
+
+      assertThat(listBlobs(cluster, 0)).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void shouldSpreadTheDeletionOfManyFilesOverSeveralEvents() {
     try (VirtualCluster cluster = createIdleCluster()) {
       int leaderId = cluster.getLeaderId();

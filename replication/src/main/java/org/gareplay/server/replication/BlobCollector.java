@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.gareplay.protocol.wire.WireReader;
@@ -146,8 +147,18 @@ final class BlobCollector {
       context.runDiskTask(
           () -> {
             LongStream.Builder hashes = LongStream.builder();
-            context.getDisk().visitFiles(name -> BlobFiles.parseHash(name).ifPresent(hashes));
-            return hashes.build().toArray();
+            AtomicBoolean hasDamagedLog = new AtomicBoolean();
+            context
+                .getDisk()
+                .visitFiles(
+                    name -> {
+                      BlobFiles.parseHash(name).ifPresent(hashes);
+                      if (name.startsWith(DamagedLog.FILE_PREFIX)) {
+                        hasDamagedLog.set(true);
+                      }
+                    });
+            // A damaged log may hold the only entries of some files.
+            return hasDamagedLog.get() ? new long[0] : hashes.build().toArray();
           },
           hashes -> {
             scanning = false;

@@ -184,7 +184,8 @@ final class LogStore implements RaftStore {
       throw new StorageFormatException(
           "origin log is damaged at byte "
               + writtenBytes
-              + " and there is no other replica; restore the file \"log\" or use a new data directory");
+              + " and there is no other replica; merge it with a backup ('match backup' with a --data"
+              + " for each) and restore that, or use a new data directory");
     }
     logger.warn(
         "Log is damaged at byte {}; it needs an intact copy of another replica", writtenBytes);

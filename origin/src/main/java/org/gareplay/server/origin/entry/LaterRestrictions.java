@@ -77,9 +77,9 @@ public record LaterRestrictions(
     }
     if (change.clip() != null && change.clip().state() == Clip.State.WITHDRAWN) {
       clipNames.add(change.clip().name());
-      if (change.recording() instanceof UploadChange.Delete) {
-        deletedUploadNames.add(change.clip().name());
-      }
+    }
+    if (change.recording() instanceof UploadChange.Delete deletion) {
+      deletedUploadNames.add(deletion.clipName());
     }
   }
 

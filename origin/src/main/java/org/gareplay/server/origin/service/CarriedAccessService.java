@@ -76,13 +76,16 @@ public final class CarriedAccessService {
         command,
         result -> {
           dueUs = replica.context().getNowUs() + (result.isOk() ? 0 : RETRY_DELAY_US);
-          if (result.status() == CommandResult.Status.CONFLICT) {
+          boolean refused =
+              result.status() == CommandResult.Status.CONFLICT
+                  || result.status() == CommandResult.Status.NOT_FOUND;
+          if (refused) {
             logger.error(
                 "Cannot repeat an earlier {}: {}",
                 command.getClass().getSimpleName(),
                 result.message());
           }
-          if (result.isOk() || result.status() == CommandResult.Status.CONFLICT) {
+          if (result.isOk() || refused) {
             onEnd.run();
           }
         });
