@@ -74,6 +74,7 @@ final class PublishCommand implements Callable<Integer> {
   private final CountDownLatch captureEnded = new CountDownLatch(1);
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopping;
+  private volatile boolean recordingInterrupted;
 
   @Override
   public Integer call() throws IOException {
@@ -110,6 +111,9 @@ final class PublishCommand implements Callable<Integer> {
           spoolDirectory.toString(),
           "publish --drain",
           camera == null ? 0 : camera.getDiscardedVideo().frameCount());
+      if (recordingInterrupted) {
+        throw new IOException("a signal stopped publish before the end of the recording");
+      }
     } finally {
       finished.countDown();
     }
@@ -168,6 +172,7 @@ final class PublishCommand implements Callable<Integer> {
     if (finished.getCount() == 0) {
       return;
     }
+    recordingInterrupted = captureEnded.getCount() > 0 && camera.isFiniteRecording();
     stopping = true;
     LOGGER
         .atInfo()

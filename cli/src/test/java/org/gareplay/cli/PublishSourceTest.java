@@ -130,16 +130,8 @@ class PublishSourceTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void shouldExitAfterSigtermWithZeroOnlyIfAllVideoIsSaved(boolean saved) throws Exception {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-    command.addAll(List.of(listArguments("--built-in", "--drain-timeout-s=" + (saved ? 60 : 1))));
     Path log = directory.resolve("publish.log");
-    Process publisher = new ProcessBuilder(command).redirectError(log.toFile()).start();
+    Process publisher = startPublisher(log, "--built-in", "--drain-timeout-s=" + (saved ? 60 : 1));
     try {
       assertThat(publisher.inputReader(StandardCharsets.UTF_8).readLine()).contains("live");
       if (!saved) {
@@ -152,6 +144,34 @@ class PublishSourceTest {
     } finally {
       publisher.destroyForcibly();
     }
+  }
+
+  @Test
+  void shouldFailAfterSigtermWithinARecording() throws Exception {
+    Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 15).toMp4());
+    Path log = directory.resolve("publish.log");
+    Process publisher = startPublisher(log, video.toString());
+    try {
+      assertThat(publisher.inputReader(StandardCharsets.UTF_8).readLine()).contains("live");
+      publisher.toHandle().destroy();
+
+      assertThat(publisher.waitFor()).isEqualTo(2);
+      assertThat(log).content().contains("before the end of the recording");
+    } finally {
+      publisher.destroyForcibly();
+    }
+  }
+
+  private Process startPublisher(Path log, String... source) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(listArguments(source)));
+    return new ProcessBuilder(command).redirectError(log.toFile()).start();
   }
 
   private String[] listArguments(String... source) {

@@ -41,6 +41,7 @@ final class ByteStreamSource implements Source {
   private volatile List<RecordedPart> recordedParts = List.of();
   private volatile @Nullable IOException failure;
   private volatile boolean manifest;
+  private volatile boolean probing;
   private volatile long byteCount;
   private volatile boolean ended;
   private volatile boolean closed;
@@ -145,6 +146,10 @@ final class ByteStreamSource implements Source {
     try {
       return parts.takeItem(timeout.toNanos());
     } catch (TimeoutException e) {
+      if (probing) {
+        // ffprobe has its own timeout.
+        return parts.takeItem();
+      }
       throw Decoder.createTimeoutError(input, timeout);
     }
   }
@@ -224,7 +229,7 @@ final class ByteStreamSource implements Source {
     }
     // A server may answer only one request at a time.
     closeConnection();
-    EditListCheck.checkEdits(input);
+    probing = true;
     return VideoProbe.selectMainVideo(input);
   }
 

@@ -42,6 +42,11 @@ public interface Camera extends Closeable {
     return false;
   }
 
+  /** Returns whether the source is a recording that is played once. Any thread may call this. */
+  default boolean isFiniteRecording() {
+    return false;
+  }
+
   /** Returns whether a backup input replaces the camera now. */
   default boolean isOnBackup() {
     return false;

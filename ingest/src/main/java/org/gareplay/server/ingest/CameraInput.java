@@ -127,7 +127,7 @@ public record CameraInput(
       if (ContainerLayout.readLayout(file.toPath(), /* trusted= */ true).isTruncated()) {
         LOGGER.atWarn().addKeyValue("input", location).log("the file is truncated");
       }
-      VideoProbe probe = VideoProbe.probeInput(input);
+      VideoProbe probe = VideoProbe.probeInput(selectAudio(input, channels));
       seekable = probe.seekable();
       channels = probe.adaptChannels(channels, audioTrack == null ? 0 : audioTrack);
       input = probe.adaptInput(input, channels);
@@ -154,11 +154,7 @@ public record CameraInput(
     if (ffmpegFormat != null && input.relayed()) {
       checkFormat(ffmpegFormat);
     }
-    if (audioTrack == null) {
-      input = input.withAudio(input.audioStream(), channels);
-    } else {
-      input = audioTrack > 0 ? input.withAudioTrack(audioTrack, channels) : input.withoutSound();
-    }
+    input = selectAudio(input, channels);
     return input
         .withVideo(input.findVideoIndex() > 0 ? input.videoStream() : null)
         .withDecoderOptions(loop && seekable ? List.of(Input.LOOP_OPTION, "-1") : List.of());
@@ -184,6 +180,13 @@ public record CameraInput(
         throw new InvalidVideoException("--format " + format + " is no input format of ffmpeg");
       }
     }
+  }
+
+  private Input selectAudio(Input input, AudioChannels channels) {
+    if (audioTrack == null) {
+      return input.withAudio(input.audioStream(), channels);
+    }
+    return audioTrack > 0 ? input.withAudioTrack(audioTrack, channels) : input.withoutSound();
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {

@@ -24,11 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class EditListCheck {
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
+  /** The trace has several lines per sample, and an operator's recording may last for hours. */
+  private static final Duration TRUSTED_TIMEOUT = Duration.ofMinutes(10);
+
   /** Covers the delay of reordered pictures, which a track's duration may include. */
   private static final double MAX_HIDDEN_VIDEO_SECONDS = 0.1;
 
   /** An edit hides the encoder's delay, which for AAC can be 2112 samples at 8 kHz. */
   private static final double MAX_HIDDEN_AUDIO_SECONDS = 0.3;
+
+  /** A final empty edit of this duration only extends the sound to the picture's end. */
+  private static final double MAX_PADDING_SECONDS = 0.1;
 
   /** Bounds the memory of an upload's edits. */
   private static final int MAX_EDIT_COUNT = 10_000;
@@ -70,31 +76,45 @@ final class EditListCheck {
    * Returns the error for an input in the format {@code mov}, or null if its edits are followed.
    */
   static @Nullable String findError(Input input) throws IOException {
-    String feature = new EditListCheck(input).findUnsupportedFeature();
+    EditListCheck check = new EditListCheck(input);
+    return check.findStreamError(check.runTrace());
+  }
+
+  private @Nullable String findStreamError(JsonNode result) throws IOException {
+    String feature = findUnsupportedEdits(result);
     return feature == null
         ? null
         : "%s has an edit list that %s, which is not supported; export the video with re-encoding"
             .formatted(input.name(), feature);
   }
 
-  /** Throws the result of {@link #findError}. */
-  static void checkEdits(Input input) throws IOException {
-    String error = findError(input);
+  /** Throws the result of {@link #findError}, or else returns ffprobe's description. */
+  static JsonNode checkEdits(Input input) throws IOException {
+    EditListCheck check = new EditListCheck(input);
+    JsonNode result = check.runTrace();
+    String error = check.findStreamError(result);
     if (error != null) {
       throw new InvalidVideoException(error);
     }
+    return result;
   }
 
-  private @Nullable String findUnsupportedFeature() throws IOException {
-    JsonNode result =
-        VideoProbe.runProbe(
-            input.withOptions(List.of("-loglevel", "repeat+level+trace")), this::parseTrace);
+  private JsonNode runTrace() throws IOException {
+    return VideoProbe.runProbe(
+        input.withOptions(List.of("-loglevel", "repeat+level+trace")),
+        input.trusted() ? TRUSTED_TIMEOUT : UPLOAD_TIMEOUT,
+        this::parseTrace);
+  }
+
+  private @Nullable String findUnsupportedEdits(JsonNode result) throws IOException {
     if (editCount > MAX_EDIT_COUNT) {
       return "has over " + MAX_EDIT_COUNT + " edits";
     }
-    for (JsonNode stream : result.path("streams")) {
+    List<JsonNode> streams = VideoProbe.listStreams(input, result);
+    List<JsonNode> audioTracks = VideoProbe.filterStreams(streams, "audio");
+    for (JsonNode stream : streams) {
       String feature =
-          stream.path("codec_type").asText().matches("video|audio")
+          isVideo(stream) || mayPublishAudio(stream, audioTracks)
               ? findUnsupportedFeature(stream)
               : null;
       if (feature != null) {
@@ -104,9 +124,28 @@ final class EditListCheck {
     return null;
   }
 
+  private static boolean isVideo(JsonNode stream) {
+    return stream.path("codec_type").asText().equals("video");
+  }
+
+  /** Without a selection, a file supplies its best audio track and a URL its first. */
+  private boolean mayPublishAudio(JsonNode stream, List<JsonNode> audioTracks) {
+    int number = audioTracks.indexOf(stream) + 1;
+    return input.selectsAudioTrack()
+        ? number == input.audioTrack()
+        : !input.isMuted() && (number == 1 || stream.equals(VideoProbe.chooseAudio(audioTracks)));
+  }
+
   private @Nullable String findUnsupportedFeature(JsonNode stream) throws IOException {
     List<Edit> edits = editsByStream.getOrDefault(stream.path("index").asInt(), List.of());
     List<Edit> shown = edits.stream().dropWhile(Edit::empty).toList();
+    Edit last = shown.isEmpty() ? null : shown.get(shown.size() - 1);
+    if (last != null
+        && last.empty()
+        && !isVideo(stream)
+        && last.durationTicks() / movieTimescale <= MAX_PADDING_SECONDS) {
+      shown = shown.subList(0, shown.size() - 1);
+    }
     if (shown.stream().anyMatch(Edit::empty)) {
       // ffmpeg fills such a gap from the start of the media.
       return "leaves a gap after the start of a track";
@@ -130,10 +169,7 @@ final class EditListCheck {
         stream.path("duration").asDouble()
             - Math.abs(startSeconds)
             - edit.durationTicks() / movieTimescale;
-    double maxSeconds =
-        stream.path("codec_type").asText().equals("video")
-            ? MAX_HIDDEN_VIDEO_SECONDS
-            : MAX_HIDDEN_AUDIO_SECONDS;
+    double maxSeconds = isVideo(stream) ? MAX_HIDDEN_VIDEO_SECONDS : MAX_HIDDEN_AUDIO_SECONDS;
     return startSeconds < -maxSeconds
         || (!indexed && edit.durationTicks() > 0 && excessSeconds > maxSeconds);
   }

@@ -43,7 +43,7 @@ final class Encoder implements FrameSource, AutoCloseable {
     arguments.addAll(trackArguments);
     arguments.addAll(
         formatArguments("-f flv -flvflags no_duration_filesize -flush_packets 1 pipe:1"));
-    process = new FfmpegProcess("ffmpeg", arguments);
+    process = FfmpegProcess.startDetached(arguments);
     output = new DataInputStream(process.getStandardOutput());
     frames = new Channel<>(queueLength);
     frames.startProducer("encoder-output", this::readTag);

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens a backup camera while the primary one is silent, and switches once the backup has video. It
  * returns at the primary's first key frame that was captured after the backup's last returned
- * picture, and counts the primary's video before that as discarded. It ends when the primary ends.
+ * picture, and counts the primary's video before that as discarded. It ends when the primary ends,
+ * or after {@link #stopReceiving} with the camera that was on air.
  */
 public final class FailoverCamera implements Camera {
   /** Longer than a live source's wait for absent audio. */
@@ -64,6 +65,10 @@ public final class FailoverCamera implements Camera {
   private volatile DiscardedVideo discardedVideo = DiscardedVideo.NONE;
   private volatile long closedBackupsSkippedMs;
   private volatile boolean inputEnded;
+
+  /** The camera whose end is the end of {@link #deliveries}. */
+  private Camera finalSource;
+
   private boolean onBackup;
   private boolean closed;
   private boolean ended;
@@ -85,6 +90,7 @@ public final class FailoverCamera implements Camera {
     this.primary = primary;
     this.backupOpener = backupOpener;
     this.timeout = timeout;
+    finalSource = primary;
     startReader(primary);
   }
 
@@ -106,6 +112,11 @@ public final class FailoverCamera implements Camera {
   @Override
   public boolean canResume() {
     return !output.isEmpty() || backup != null || primary.canResume();
+  }
+
+  @Override
+  public boolean isFiniteRecording() {
+    return primary.isFiniteRecording();
   }
 
   @Override
@@ -155,7 +166,14 @@ public final class FailoverCamera implements Camera {
 
   @Override
   public synchronized boolean stopReceiving() {
-    inputEnded = inputEnded || (backup == null && primary.stopReceiving());
+    Camera source = onBackup ? backup : primary;
+    if (!inputEnded && source != null && source.stopReceiving()) {
+      inputEnded = true;
+      finalSource = source;
+      if (!onBackup) {
+        closeBackup();
+      }
+    }
     return inputEnded;
   }
 
@@ -183,8 +201,14 @@ public final class FailoverCamera implements Camera {
       openBackup();
       return;
     }
+    handleDelivery(delivery);
+  }
+
+  private synchronized void handleDelivery(@Nullable Delivery delivery) {
     if (delivery == null) {
       ended = true;
+      expectedReturnNs = null;
+      releaseHeldChunks();
       closeSegment();
     } else if (delivery.source() == primary) {
       handlePrimaryChunk(delivery);
@@ -203,14 +227,14 @@ public final class FailoverCamera implements Camera {
     if (!onBackup) {
       queueChunk(delivery);
       resumedMs = Math.min(MAX_PIPELINE_MS, resumedMs + durationMs);
-      if (resumedMs == MAX_PIPELINE_MS) {
+      if (resumedMs == MAX_PIPELINE_MS || delivery.startsGroup()) {
         closeBackup();
       }
       return;
     }
     long endNs = delivery.timing().endNs();
     long lagNs = backupEndNs == null ? Long.MIN_VALUE / 2 : backupEndNs - endNs;
-    if (delivery.startsGroup() && lagNs + toNanos(durationMs) <= MAX_OVERLAP_NS) {
+    if (!inputEnded && delivery.startsGroup() && lagNs + toNanos(durationMs) <= MAX_OVERLAP_NS) {
       closeBackup();
       LOGGER.info("switched back from the backup input");
       onBackup = false;
@@ -307,8 +331,8 @@ public final class FailoverCamera implements Camera {
     backup = null;
     if (camera != null) {
       closedBackupsSkippedMs += camera.getSkippedMs();
-      discardedVideo = discardedVideo.addVideo(camera.getDiscardedVideo());
       camera.close();
+      discardedVideo = discardedVideo.addVideo(camera.getDiscardedVideo());
     }
   }
 
@@ -345,9 +369,13 @@ public final class FailoverCamera implements Camera {
         LOGGER.atWarn().addKeyValue("reason", e.getMessage()).log("the backup input failed");
       }
     } finally {
-      if (source == primary) {
-        deliveries.endItems();
-      }
+      endSource(source);
+    }
+  }
+
+  private synchronized void endSource(Camera source) {
+    if (source == finalSource) {
+      deliveries.endItems();
     }
   }
 }

@@ -140,6 +140,12 @@ public final class FfmpegCamera implements Camera {
   }
 
   @Override
+  public boolean isFiniteRecording() {
+    return repetition == Repetition.NEVER
+        && (!input.live() || (!knownLive && pipeline.getDecoder().isDownload()));
+  }
+
+  @Override
   public boolean hasEnded() throws IOException {
     // A look at the next chunk would delay a source that runs in real time.
     Decoder decoder = pipeline.getDecoder();

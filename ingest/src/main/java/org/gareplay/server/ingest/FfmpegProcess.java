@@ -1,7 +1,6 @@
 package org.gareplay.server.ingest;
 
 import com.sun.jna.Platform;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -52,8 +51,6 @@ final class FfmpegProcess implements AutoCloseable {
   /** The exit code after a signal is this plus its number, which is below 32. */
   private static final int SIGNAL_EXIT_CODE = 128;
 
-  private static final int MAX_LINE_LENGTH = 1 << 16;
-
   private final Process process;
   private final List<InputUrl> urls;
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
@@ -78,6 +75,17 @@ final class FfmpegProcess implements AutoCloseable {
       Consumer<String> logListener,
       Runnable endListener)
       throws IOException {
+    this(program, arguments, confined, logListener, endListener, ProcessPriority::wrapCommand);
+  }
+
+  private FfmpegProcess(
+      String program,
+      List<String> arguments,
+      boolean confined,
+      Consumer<String> logListener,
+      Runnable endListener,
+      UnaryOperator<List<String>> wrapper)
+      throws IOException {
     this.confined = confined;
     checkVersion(program);
     Executable executable =
@@ -86,10 +94,24 @@ final class FfmpegProcess implements AutoCloseable {
         new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
     urls = arguments.stream().map(InputUrl::parseUrl).filter(Objects::nonNull).toList();
-    process = startProcess(command, executable, ProcessPriority::wrapCommand);
+    process = startProcess(command, executable, wrapper);
     Thread reader = new Thread(() -> readLog(logListener, endListener), program + "-log");
     reader.setDaemon(true);
     reader.start();
+  }
+
+  /**
+   * Starts an ffmpeg that a terminal's SIGINT does not reach. It must exit at the end of its
+   * standard input, because no other signal to this JVM's process group reaches it either.
+   */
+  static FfmpegProcess startDetached(List<String> arguments) throws IOException {
+    return new FfmpegProcess(
+        "ffmpeg",
+        arguments,
+        /* confined= */ false,
+        line -> {},
+        () -> {},
+        ProcessPriority::wrapDetachedCommand);
   }
 
   /** Formats {@code template} and splits it at spaces, so {@code values} must not be user text. */
@@ -209,26 +231,17 @@ final class FfmpegProcess implements AutoCloseable {
     return LOCATION.matcher(redacted).replaceAll("").strip();
   }
 
-  /** Truncates a long line, because an input's metadata can make one as large as the input. */
-  private static @Nullable String readLine(Reader reader) throws IOException {
-    StringBuilder line = new StringBuilder();
-    int character;
-    while ((character = reader.read()) >= 0 && character != '\n' && character != '\r') {
-      if (line.length() < MAX_LINE_LENGTH) {
-        line.append((char) character);
-      }
-    }
-    return character < 0 && line.isEmpty() ? null : line.toString();
-  }
-
   private void readLog(Consumer<String> logListener, Runnable endListener) {
     String error = "ffmpeg was terminated";
     boolean fatal = false;
-    try (BufferedReader reader = process.errorReader(StandardCharsets.UTF_8)) {
-      for (String line = readLine(reader); line != null; line = readLine(reader)) {
+    try (Reader reader = process.errorReader(StandardCharsets.UTF_8)) {
+      LogLineReader lines = new LogLineReader(reader);
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         Matcher errorLine = ERROR_LINE.matcher(line);
         // The first fatal error is the cause, and the later ones only name the step that failed.
-        if (!fatal && errorLine.lookingAt()) {
+        if (!fatal
+            && (line.contains("[error]") || line.contains("[fatal]"))
+            && errorLine.lookingAt()) {
           errorLogged = true;
           fatal = errorLine.group(1).equals("fatal");
           error = removeSecrets(errorLine.group(2));

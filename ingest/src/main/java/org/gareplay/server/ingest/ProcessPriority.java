@@ -39,4 +39,14 @@ public enum ProcessPriority {
         : Stream.concat(Stream.of("nice", "-n", Integer.toString(niceness)), command.stream())
             .toList();
   }
+
+  /**
+   * Like {@link #wrapCommand}, in a new session on Linux. A lowered process stays in this session,
+   * because autogroup scheduling applies a niceness only within a session.
+   */
+  static List<String> wrapDetachedCommand(List<String> command) {
+    return CURRENT.get() == NORMAL && Platform.isLinux()
+        ? Stream.concat(Stream.of("setsid"), command.stream()).toList()
+        : wrapCommand(command);
+  }
 }

@@ -89,18 +89,23 @@ record VideoProbe(
         videos.get(videoIndex), videoIndex, filterStreams(streams, "audio"), format);
   }
 
-  /** Returns {@code input} with its main video track, for MP4 at a URL that accepts ranges. */
+  /**
+   * Runs the {@link EditListCheck} for MP4 at a URL that accepts ranges, and returns {@code input}
+   * with its main video track.
+   */
   static Input selectMainVideo(Input input) throws IOException {
-    boolean several = filterStreams(listStreams(input, runProbe(input)), "video").size() > 1;
+    boolean several =
+        filterStreams(listStreams(input, EditListCheck.checkEdits(input)), "video").size() > 1;
     return several ? input.withVideo(Input.VIDEO_PREFIX + chooseVideo(input)) : input;
   }
 
   static JsonNode runProbe(Input input) throws IOException {
-    return runProbe(input, line -> {});
+    return runProbe(input, TIMEOUT, line -> {});
   }
 
   /** Returns after {@code logListener} has received the last line of the log. */
-  static JsonNode runProbe(Input input, Consumer<String> logListener) throws IOException {
+  static JsonNode runProbe(Input input, Duration timeout, Consumer<String> logListener)
+      throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(
         FfmpegProcess.formatArguments(
@@ -112,7 +117,7 @@ record VideoProbe(
     try (FfmpegProcess process =
         new FfmpegProcess(
                 "ffprobe", arguments, !input.trusted(), logListener, () -> logEnded.complete(true))
-            .setTimeout(TIMEOUT)) {
+            .setTimeout(timeout)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(input);
       logEnded.join();
@@ -152,7 +157,7 @@ record VideoProbe(
   }
 
   /** Returns the streams of the {@link Input#program}, or all if that is unknown. */
-  private static List<JsonNode> listStreams(Input input, JsonNode result) {
+  static List<JsonNode> listStreams(Input input, JsonNode result) {
     List<String> indexes =
         result
             .path("programs")
@@ -168,7 +173,7 @@ record VideoProbe(
   }
 
   /** Leaves out cover art. */
-  private static List<JsonNode> filterStreams(List<JsonNode> streams, String codecType) {
+  static List<JsonNode> filterStreams(List<JsonNode> streams, String codecType) {
     return streams.stream()
         .filter(stream -> stream.path("codec_type").asText().equals(codecType))
         .filter(stream -> stream.at("/disposition/attached_pic").asInt() == 0)
@@ -214,7 +219,7 @@ record VideoProbe(
   }
 
   /** Prefers the default track. Only a track that ffmpeg can decode has a sample format. */
-  private static JsonNode chooseAudio(List<JsonNode> streams) {
+  static JsonNode chooseAudio(List<JsonNode> streams) {
     JsonNode choice = MissingNode.getInstance();
     for (JsonNode stream : streams) {
       if (stream.has("sample_fmt") && stream.path("channels").asInt() > 0) {

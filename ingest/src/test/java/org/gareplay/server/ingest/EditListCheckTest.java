@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +23,7 @@ class EditListCheckTest {
   private static final String FRAGMENTED = "-movflags frag_keyframe+delay_moov+default_base_moof";
   private static final String HEVC = "-c:v libx265 -x265-params log-level=0:pools=1:open-gop=";
   private static final String SLOW_MOTION = "500 0 100;2000 500 25";
+  private static final String GAP = "500 0 100;500 -1 100;500 1000 100";
   private static final String CUT = "500 0 100;500 1200 100";
 
   @TempDir Path directory;
@@ -81,16 +83,53 @@ class EditListCheckTest {
                 .toList());
   }
 
-  /** Each edit has a duration in ms, a media time in ms or -1, and a rate in percent. */
+  @ParameterizedTest
+  @CsvSource({
+    "1," + GAP + ",0,true",
+    "1," + GAP + ",2,true",
+    "1," + GAP + ",,false",
+    "2," + GAP + ",,true",
+    "2," + GAP + ",2,false",
+    "1,1960 0 100;40 -1 100,,true",
+    "1,1000 0 100;1000 -1 100,,false"
+  })
+  void checksOnlyThePublishedAudioTrack(
+      int editedIndex, String edits, Integer audioTrack, boolean accepted) throws IOException {
+    Path file = createFile("-map 0:v -map 1:a -map 1:a", edits, index -> index == editedIndex);
+    CameraInput input =
+        new CameraInput(
+            file.toString(),
+            null,
+            false,
+            false,
+            audioTrack,
+            new CameraInput(file.toString(), null, false).audioChannels(),
+            CameraInput.DEFAULT_STALL_TIMEOUT);
+
+    if (accepted) {
+      assertThat(input.resolveInput().findRecordedFile()).isEqualTo(file);
+    } else {
+      assertThatThrownBy(input::resolveInput).hasMessageContaining("leaves a gap");
+    }
+  }
+
   private Path createFile(String options, String edits) throws IOException {
+    return createFile(options, edits, index -> true);
+  }
+
+  /** Each edit has a duration in ms, a media time in ms or -1, and a rate in percent. */
+  private Path createFile(String options, String edits, IntPredicate editedTracks)
+      throws IOException {
     Path file =
         TestVideos.createVideo(
             directory.resolve("edited.mp4"), NumberedVideo.formatSource(2, 0) + options);
     ByteBuffer boxes = ByteBuffer.wrap(Files.readAllBytes(file));
-    return Files.write(file, replaceEdits(boxes, List.of(edits.split(";")), 0));
+    return Files.write(file, replaceEdits(boxes, List.of(edits.split(";")), 0, editedTracks));
   }
 
-  private static byte[] replaceEdits(ByteBuffer boxes, List<String> edits, int timescale) {
+  private static byte[] replaceEdits(
+      ByteBuffer boxes, List<String> edits, int timescale, IntPredicate editedTracks) {
+    int trackIndex = 0;
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     for (int offset = 0; offset < boxes.limit(); offset += boxes.getInt(offset)) {
       byte[] payload = new byte[boxes.getInt(offset) - 8];
@@ -101,8 +140,11 @@ class EditListCheckTest {
       int headerOffset = new String(payload, StandardCharsets.ISO_8859_1).indexOf("mdhd");
       byte[] replaced =
           switch (new String(type, StandardCharsets.ISO_8859_1)) {
-            case "moov", "edts" -> replaceEdits(fields, edits, timescale);
-            case "trak" -> replaceEdits(fields, edits, fields.getInt(headerOffset + 16));
+            case "moov", "edts" -> replaceEdits(fields, edits, timescale, editedTracks);
+            case "trak" ->
+                editedTracks.test(trackIndex++)
+                    ? replaceEdits(fields, edits, fields.getInt(headerOffset + 16), editedTracks)
+                    : payload;
             case "elst" -> encodeEdits(edits, timescale, fields.getInt(payload.length - 8));
             default -> payload;
           };

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +55,22 @@ class EndInputTest {
       assertThat(camera.readChunk()).isNull();
     }
     assertThat(primary.getDiscardedVideo()).isEqualTo(DiscardedVideo.NONE);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void startsAnEncoderOutsideTheProcessGroupThatCtrlCInterrupts() throws IOException {
+    try (Encoder encoder = Encoder.startAudio(77, /* fragmented= */ false)) {
+      encoder.getInput().write(new byte[1 << 18]);
+      ProcessHandle process =
+          ProcessHandle.current()
+              .children()
+              .filter(child -> child.info().commandLine().orElse("").contains("-b:a 77k"))
+              .findFirst()
+              .orElseThrow();
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
+      assertThat(Long.parseLong(status.split(" ", -1)[4])).as("pgrp").isEqualTo(process.pid());
+    }
   }
 
   @Test

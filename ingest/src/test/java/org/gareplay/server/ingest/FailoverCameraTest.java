@@ -76,6 +76,40 @@ class FailoverCameraTest {
     }
   }
 
+  @Test
+  void closesAnOpenedBackupAtAKeyFrameOfThePrimary() throws IOException {
+    CaptureChunk first = createChunks(1).get(0);
+    ScriptedCamera primary = new ScriptedCamera();
+    ScriptedCamera backup = new ScriptedCamera();
+    FailoverCamera.BackupOpener opener =
+        rate -> {
+          primary.chunks.addItem(first);
+          return backup;
+        };
+    try (Camera camera = new FailoverCamera(primary, opener, TIMEOUT)) {
+      assertThat(camera.readChunk()).isSameAs(first);
+      assertThat(backup.closed).isTrue();
+    }
+  }
+
+  @Test
+  void returnsTheRemainingChunksOfAStoppedBackup() throws IOException {
+    List<CaptureChunk> spare = createChunks(1);
+    ScriptedCamera backup = new ScriptedCamera();
+    backup.chunks.addItem(spare.get(0));
+    try (Camera camera = new FailoverCamera(new ScriptedCamera(), rate -> backup, TIMEOUT)) {
+      assertThat(camera.readChunk()).isSameAs(spare.get(0));
+      spare.subList(1, 10).forEach(backup.chunks::addItem);
+
+      assertThat(camera.stopReceiving()).isTrue();
+      for (CaptureChunk chunk : spare.subList(1, 10)) {
+        assertThat(camera.hasEnded()).isFalse();
+        assertThat(camera.readChunk()).isSameAs(chunk);
+      }
+      assertThat(camera.hasEnded()).isTrue();
+    }
+  }
+
   /** The primary's backlog has a key frame at 2 s. It then stays 400 ms behind the backup. */
   @Test
   void returnsAtTheFirstKeyFrameThatFollowsTheBackupsVideo() throws Exception {
@@ -198,6 +232,12 @@ class FailoverCameraTest {
       readCount.release();
       latest = chunks.takeItem();
       return latest;
+    }
+
+    @Override
+    public boolean stopReceiving() {
+      chunks.endItems();
+      return true;
     }
 
     @Override
