@@ -29,6 +29,6 @@ The first pictures of a connection arrive late, so the origin takes the lowest o
 
 ## Limits
 
-- A moment that is cut within 2.5 s of a pause of the source's clock precedes the retraction, and that angle is early by the pause.
+- A moment awaits a retraction for at most 5 s after its out point. If the source's clock has paused for over 2 s, the moment can precede it, and that angle is early by the pause.
 - A lag that settles while a new connection's backlog is still arriving can shift an angle that is cut just then.
 - `MomentPropertyTest` models the switch to a slate, because `FailoverCamera` runs on threads. `FailoverCameraTest` has its cases.

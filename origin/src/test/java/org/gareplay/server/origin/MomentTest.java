@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.within;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Discontinuity;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
@@ -33,6 +36,9 @@ class MomentTest {
 
   private final VirtualCluster cluster = new VirtualCluster(3, 1);
   private final List<VirtualCluster.Node> cameras = new ArrayList<>();
+
+  /** What a delayed camera states for the segment that starts at each time. */
+  private final Map<Long, Discontinuity> discontinuities = new HashMap<>();
 
   /** Earlier releases stated no delay. */
   private boolean timingStated;
@@ -110,6 +116,28 @@ class MomentTest {
     Clip clip = cutMoment("goal", 10_500, 5000, 0);
 
     assertCovers(findAngle(clip, "main"), 5500, 10_500, 5500);
+  }
+
+  @Test
+  void shouldAwaitTheRetractionOfLatePictures() {
+    timingStated = true;
+    addCamera("main", 200);
+    addCamera("paused", 200, startMs -> startMs >= 10_000 ? 600 : 0);
+    discontinuities.put(12_400L, new Discontinuity(-2400, 200));
+    cluster.advanceMs(7000);
+
+    assertThat(cutMoment("goal", 10_800, 5000, 0).moment().omittedStreams())
+        .containsExactly("paused");
+  }
+
+  @Test
+  void shouldCutWholeAnglesAfterALastingRiseOfTheEncodersDelay() {
+    timingStated = true;
+    addCamera("main", 200, startMs -> startMs >= 10_000 ? 600 : 0);
+    cluster.advanceMs(7000);
+
+    assertCovers(findAngle(cutMoment("goal", 10_800, 5000, 0), "main"), 5800, 10_800, 5800);
+    assertThat(getNowMs()).isLessThan(14_500);
   }
 
   @Test
@@ -312,7 +340,10 @@ class MomentTest {
             byte[] bytes = Long.toString(startMs).getBytes(StandardCharsets.UTF_8);
             CaptureChunk chunk =
                 new CaptureChunk(Layers.createChunk(bytes, bytes.length, segmentMs, true));
-            PictureTiming timing = new PictureTiming(timingStated ? (int) delayMs : 0, null);
+            PictureTiming timing =
+                new PictureTiming(
+                    timingStated ? (int) delayMs : 0,
+                    delayMs > 0 ? discontinuities.get(startMs) : null);
             node.nodePublisher.addChunk(node.getLocalUs(), chunk, false, node.getLocalUs(), timing);
           }
           scheduleSegment(node, startMs + segmentMs, segmentMs, delaysMs);

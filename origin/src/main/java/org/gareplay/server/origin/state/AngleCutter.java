@@ -25,6 +25,12 @@ public final class AngleCutter {
   /** The video on each side of a segment whose offsets count. */
   private static final int WINDOW_MS = 5000;
 
+  /** A publisher may retract the capture times of pictures whose delay has risen by more. */
+  private static final int MAX_JITTER_MS = 200;
+
+  /** Exceeds the 2.5 s of video after which a publisher retracts them. */
+  private static final int RETRACTION_WINDOW_MS = 3000;
+
   private final MatchState state;
   private final Directory.Entry stream;
   private final SegmentIndex index;
@@ -35,7 +41,7 @@ public final class AngleCutter {
     index = state.getIndex(stream.streamId());
   }
 
-  /** Returns whether the saved video reaches the match time {@code outMs}. */
+  /** Returns whether saved video with final capture times reaches the match time {@code outMs}. */
   public boolean hasReached(long outMs) {
     int lastIndex = index.getCount() - 1;
     if (lastIndex < 0) {
@@ -43,7 +49,24 @@ public final class AngleCutter {
     }
     Run run = index.findRun(lastIndex);
     long offsetMs = run == null ? index.getOffsetMs(lastIndex) : findOffsetMs(lastIndex, run);
-    return index.getStartMs(lastIndex + 1) + offsetMs >= outMs - FRAME_MS;
+    int finalIndex = run == null ? lastIndex : findLastFinalIndex(lastIndex, run);
+    return index.getStartMs(finalIndex + 1) + offsetMs >= outMs - FRAME_MS;
+  }
+
+  /** Skips the latest segments while a rise of their delay may be a pause of the source's clock. */
+  private int findLastFinalIndex(int lastIndex, Run run) {
+    long windowStartMs =
+        Math.max(run.startMs(), index.getStartMs(lastIndex) - RETRACTION_WINDOW_MS);
+    int minDelayMs =
+        IntStream.rangeClosed(Math.min(index.findPosition(windowStartMs), lastIndex), lastIndex)
+            .map(index::getPictureDelayMs)
+            .min()
+            .orElseThrow();
+    int finalIndex = lastIndex;
+    while (index.getPictureDelayMs(finalIndex) - minDelayMs > MAX_JITTER_MS) {
+      finalIndex--;
+    }
+    return finalIndex;
   }
 
   /**

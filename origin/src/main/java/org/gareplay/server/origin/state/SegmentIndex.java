@@ -108,6 +108,10 @@ public final class SegmentIndex {
     return getCapturedAtMs(index) - pictureDelaysMs[index] - endsMs[index];
   }
 
+  int getPictureDelayMs(int index) {
+    return pictureDelaysMs[Objects.checkIndex(index, count)];
+  }
+
   public int getCount() {
     return count;
   }
