@@ -39,12 +39,6 @@ final class FfmpegProcess implements AutoCloseable {
   /** A URL may hold a password or a stream key. */
   private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");
 
-  /** The C library's texts for the resources that the host lacks. */
-  private static final Pattern HOST_ERROR =
-      Pattern.compile(
-          "Cannot allocate memory|Resource temporarily unavailable|Too many open files"
-              + "|No space left on device");
-
   /** ffmpeg handles SIGTERM and SIGINT. */
   private static final String SIGNAL_LINE = "[info] Exiting normally, received signal";
 
@@ -54,6 +48,7 @@ final class FfmpegProcess implements AutoCloseable {
   private final Process process;
   private final List<InputUrl> urls;
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
+  private final HostErrorDetector hostErrors = new HostErrorDetector();
   private final boolean confined;
   private volatile @Nullable ProcessingLimit limit;
   private volatile boolean signalLogged;
@@ -165,26 +160,37 @@ final class FfmpegProcess implements AutoCloseable {
   /**
    * Waits for the exit, and blames a failure on {@code input}.
    *
-   * @throws ProcessFailedException if a confined process has failed for another reason
+   * @throws ProcessFailedException if a confined process has failed for another reason, or has
+   *     lacked a resource, whatever its exit code
    */
   void checkExit(Input input) throws IOException {
     String error = awaitFailure();
-    if (error == null) {
+    boolean hostFailed = confined && !closed && awaitHostError();
+    if (error == null && !hostFailed) {
       return;
     }
     ProcessingLimit currentLimit = limit;
     if (currentLimit != null) {
       currentLimit.checkLimit(input.name());
     }
+    if (hostFailed) {
+      throw new ProcessFailedException(input.name(), "the host lacks memory or another resource");
+    }
     int exitCode = process.exitValue();
     boolean signalled =
         signalLogged || (exitCode > SIGNAL_EXIT_CODE && exitCode < SIGNAL_EXIT_CODE + 32);
     // Without a logged error, the sandbox's JVM or the dynamic linker has failed.
-    if (confined && (signalled || !errorLogged || HOST_ERROR.matcher(error).find())) {
+    if (confined && (signalled || !errorLogged)) {
       throw new ProcessFailedException(input.name(), "exit code " + exitCode);
     }
     throw new InvalidVideoException(
         "cannot read " + input.name() + " as a video" + (input.trusted() ? ": " + error : ""));
+  }
+
+  /** Waits for the end of the log. */
+  private boolean awaitHostError() {
+    lastError.join();
+    return hostErrors.hasHostError();
   }
 
   @Override
@@ -250,6 +256,7 @@ final class FfmpegProcess implements AutoCloseable {
         if (line.startsWith(SIGNAL_LINE)) {
           signalLogged = true;
         }
+        hostErrors.parseLine(line);
         logListener.accept(line);
       }
     } catch (IOException e) {
