@@ -23,6 +23,7 @@ import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's decisions on uploads, with each replica's dispatcher, in virtual time. */
 class UploadQueueTest {
@@ -66,6 +67,31 @@ class UploadQueueTest {
         .matches(Clip::isReplay)
         .matches(clip -> clip.content().format().equals(VirtualTranscoders.FULL_FORMAT));
     assertThat(getLeader().getStatus().uploadProblems()).isEmpty();
+  }
+
+  @Test
+  void shouldNotUseUpAnApprovalsAttemptsOnOneFailingReplica() {
+    IntStream.range(0, 5).forEach(phoneId -> storeUpload("upload-" + phoneId, phoneId));
+    cluster.advanceMs(3000);
+    transcoders.failingReplicaId = 0;
+    transcoders.jobDurationMs = 60_000;
+
+    IntStream.range(0, 5)
+        .forEach(phoneId -> executeCommand(new Command.ModerateClip("upload-" + phoneId, true)));
+    cluster.advanceMs(130_000);
+
+    assertThat(getMatch().getCatalogue().listClips(Clip::isReplay)).hasSize(5);
+  }
+
+  @Test
+  @ExpectedToFail("The leader cannot distinguish a job that ends its replica from a lost host")
+  void shouldKeepAMajorityIfAJobEndsItsReplica() {
+    transcoders.outcomeSelector = upload -> Outcome.REPLICA_CRASH;
+    storeUpload(NAME, 0);
+
+    cluster.advanceMs(20_000);
+
+    assertThat(cluster.nodes.subList(0, 3)).filteredOn(node -> node.running).hasSize(2);
   }
 
   @Test
@@ -242,6 +268,36 @@ class UploadQueueTest {
 
     assertThat(addPiece(NAME, PIECE_BYTES)).isEqualTo(Status.OK);
     assertThat(addPiece("upload-1", PIECE_BYTES)).isEqualTo(Status.DISK_FULL);
+  }
+
+  @Test
+  void shouldKeepTheSpaceOfAnEarlierUploadsCheck() {
+    cluster.nodes.forEach(node -> node.disk.setFreeBytes(800 << 20));
+    startUpload(NAME, 0, MAX_FILE_BYTES);
+    startUpload("upload-1", 1, 20 << 20);
+
+    assertThat(addPiece(NAME, PIECE_BYTES)).isEqualTo(Status.OK);
+    assertThat(addPiece("upload-1", PIECE_BYTES)).isEqualTo(Status.DISK_FULL);
+  }
+
+  @Test
+  void shouldLeaveTheReserveOnAMajority() {
+    startUpload(NAME, 0, MAX_FILE_BYTES);
+    startUpload("upload-1", 1, MAX_FILE_BYTES);
+    setFollowerFreeBytes(1, 200 << 20);
+    assertThat(addPiece(NAME, PIECE_BYTES)).isEqualTo(Status.OK);
+
+    setFollowerFreeBytes(2, 600 << 20);
+    assertThat(addPiece("upload-1", PIECE_BYTES)).isEqualTo(Status.DISK_FULL);
+    assertThat(addPiece(NAME, 2 * PIECE_BYTES)).isEqualTo(Status.OK);
+
+    setFollowerFreeBytes(2, 200 << 20);
+    assertThat(addPiece(NAME, 3 * PIECE_BYTES)).isEqualTo(Status.DISK_FULL);
+  }
+
+  private void setFollowerFreeBytes(int idOffset, long freeBytes) {
+    cluster.nodes.get((cluster.getLeaderId() + idOffset) % 3).disk.setFreeBytes(freeBytes);
+    cluster.advanceMs(300);
   }
 
   @Test

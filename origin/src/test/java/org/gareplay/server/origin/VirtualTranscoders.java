@@ -41,6 +41,9 @@ final class VirtualTranscoders {
   Function<FanUpload, Outcome> outcomeSelector = upload -> Outcome.SUCCESS;
   long jobDurationMs = 1000;
 
+  /** The replica whose jobs fail at once. */
+  int failingReplicaId = UploadChange.Claim.NO_REPLICA;
+
   private final VirtualCluster cluster;
   private final ReplicaHost[] hosts = new ReplicaHost[3];
 
@@ -141,6 +144,9 @@ final class VirtualTranscoders {
     @Override
     public CompletableFuture<String> startJob(FanUpload claimed) {
       jobs.add(this);
+      if (replicaId == failingReplicaId) {
+        return CompletableFuture.completedFuture("ffmpeg cannot start");
+      }
       host.node.scheduleCall(cluster.nowUs + 1000 * jobDurationMs, () -> finishJob(claimed));
       return end;
     }

@@ -18,6 +18,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param runningId see {@link LogReader.State#getRunningId}
  * @param retiredId see {@link MatchRetirement#getLastRetiredId}
  * @param receivedBlobCount the number of blobs that the sender has got from the receiver
+ * @param freeBytes the space on the sender's disk
  * @param flags the sender's {@link Flag}s
  */
 record PeerStatus(
@@ -35,6 +36,7 @@ record PeerStatus(
     long runningId,
     long retiredId,
     int receivedBlobCount,
+    long freeBytes,
     Set<Flag> flags) {
   /** The wire code of a flag is its position in this list. */
   enum Flag {
@@ -85,6 +87,7 @@ record PeerStatus(
         in.readInt64(),
         in.readInt64(),
         in.readInt32(),
+        in.readInt64(),
         readFlags(in));
   }
 
@@ -105,7 +108,8 @@ record PeerStatus(
         .writeTo(out.writeInt8(excludedId).writeInt8(lostId))
         .writeInt64(runningId)
         .writeInt64(retiredId)
-        .writeInt32(receivedBlobCount);
+        .writeInt32(receivedBlobCount)
+        .writeInt64(freeBytes);
     EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));
     return out.toByteArray();
   }

@@ -2,6 +2,7 @@ package org.gareplay.server.replication;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.gareplay.server.replication.PeerStatus.Flag;
 import org.gareplay.server.storage.Disk;
@@ -45,6 +46,21 @@ final class ReplicaHealth {
   void measureFreeBytes() {
     freeBytes = context.getDisk().getFreeBytes();
     diskFull = !hasReserve(context.getDisk());
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Returns the space that this replica and one peer that stores blobs, if any, both have. */
+  long getMajorityFreeBytes() {
+    long peerFreeBytes =
+        listStoringReplicaIds().stream()
+            .filter(peers.getPeerIds()::contains)
+            .mapToLong(id -> Objects.requireNonNull(peers.getPeer(id).status).freeBytes())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return Math.min(context.getDisk().getFreeBytes(), peerFreeBytes);
   }
 
   boolean isDiskFull() {

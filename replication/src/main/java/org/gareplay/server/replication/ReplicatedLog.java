@@ -553,6 +553,11 @@ public final class ReplicatedLog {
     return writer.toByteArray();
   }
 
+  /** Returns the disk space for blobs that this replica commits as the leader. */
+  public long getMajorityFreeBytes() {
+    return health.getMajorityFreeBytes();
+  }
+
   public ReplicaStatus getStatus() {
     return new ReplicaStatus(
         context.getConfig().replicaId(),

@@ -86,6 +86,7 @@ final class StatusExchange {
             store.getState().getRunningId(),
             retirement.getLastRetiredId(),
             peer.receivedBlobCount,
+            health.getFreeBytes(),
             listOwnFlags(replicaId));
     context.sendControlToReplica(replicaId, status.toMessage());
   }

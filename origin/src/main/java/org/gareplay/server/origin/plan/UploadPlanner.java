@@ -152,19 +152,16 @@ public final class UploadPlanner {
               .formatted(AddPiece.MIN_UPLOAD_BYTES));
     }
     UploadLimits.findPieceRefusal(state, upload).ifPresent(UploadPlanner::throwRefusal);
-    if (upload.storedBytes() == 0) {
-      checkDiskSpace(upload);
-    }
+    checkDiskSpace(
+        upload.storedBytes() == 0
+            ? UploadLimits.sumRequiredBytes(state, upload)
+            : piece.byteCount());
   }
 
-  /** The transfers must not share the last free space so that none can be completed and checked. */
-  private void checkDiskSpace(FanUpload upload) {
-    long requiredBytes =
-        UploadLimits.sumAwaitedBytes(state)
-            + upload.start().sizeBytes()
-            + upload.getJobBytes()
-            + FanUpload.MIN_FREE_BYTES;
-    if (replica.log().getStatus().freeBytes() < requiredBytes) {
+  /** Live video needs a majority, so uploads leave the reserve on one. */
+  private void checkDiskSpace(long uploadBytes) {
+    long requiredBytes = uploadBytes + FanUpload.MIN_FREE_BYTES;
+    if (replica.log().getMajorityFreeBytes() < requiredBytes) {
       throw new CommandException(
           Status.DISK_FULL, "disk full: the upload needs " + (requiredBytes >> 20) + " MiB free");
     }

@@ -1,12 +1,15 @@
 package org.gareplay.server.origin.service;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.gareplay.server.origin.entry.Command;
 import org.gareplay.server.origin.entry.CommandResult;
 import org.gareplay.server.origin.entry.UploadChange;
@@ -62,6 +65,10 @@ public final class UploadDispatcher {
   private final Host host;
   private final Map<Integer, Assignment> assignmentsByStreamId = new LinkedHashMap<>();
   private final Map<String, Long> requestedAtMsByName = new HashMap<>();
+
+  /** The approved uploads whose transcoding has failed on this replica. */
+  private final Set<String> failedNames = new HashSet<>();
+
   private CompletableFuture<?> request = CompletableFuture.completedFuture(null);
   private long pausedUntilMs;
   private long nextRenewalMs;
@@ -107,6 +114,7 @@ public final class UploadDispatcher {
       String endReason = endReasonsByStreamId.get(streamId);
       if (endReason != null) {
         pausedUntilMs = nowMs + FAILURE_PAUSE_MS;
+        failedNames.add(upload.getName());
         request = releaseClaim(upload, /* abandoned= */ false, endReason);
         return;
       } else if (!assignmentsByStreamId.containsKey(streamId)) {
@@ -144,7 +152,17 @@ public final class UploadDispatcher {
 
   private void claimOldestUpload(List<FanUpload> uploads, long nowMs) {
     requestedAtMsByName.values().removeIf(timeMs -> nowMs - timeMs >= CLAIM_RETRY_DELAY_MS);
+    List<FanUpload> approved =
+        uploads.stream().filter(upload -> upload.stage() == FanUpload.Stage.TRANSCODING).toList();
+    failedNames.retainAll(approved.stream().map(FanUpload::getName).collect(Collectors.toSet()));
+    // The attempts of an approval are limited, so a busy peer gets the next one when it is free.
+    boolean peerBusy =
+        approved.stream()
+            .anyMatch(upload -> upload.isClaimed() && upload.claim().replicaId() != replicaId);
     for (FanUpload upload : uploads) {
+      if (peerBusy && failedNames.contains(upload.getName())) {
+        continue;
+      }
       // The leader measures the delay too, and its clock does not jump.
       boolean due =
           upload.attemptCount() == 0

@@ -23,8 +23,11 @@ public record FanUpload(
   /** Uploads share the disk with the match, and must leave it several minutes of live video. */
   public static final long MIN_FREE_BYTES = 256 << 20;
 
-  /** The segments of 64 s, in the job's directory and in the log. */
-  private static final long PREVIEW_BYTES = 16 << 20;
+  /** The segments of 64 s, which stay in the log after the check. */
+  static final long STORED_PREVIEW_BYTES = 8 << 20;
+
+  /** In the job's directory and in the log. */
+  private static final long PREVIEW_BYTES = 2 * STORED_PREVIEW_BYTES;
 
   private static final long RENDITIONS_BYTES = 256 << 20;
 

@@ -50,12 +50,21 @@ public final class UploadLimits {
         : Optional.empty();
   }
 
-  /** Returns the reserved bytes that have not arrived yet. */
-  public static long sumAwaitedBytes(MatchState match) {
-    return match.getUploads().listUploads().stream()
-        .filter(upload -> upload.storedBytes() > 0)
-        .mapToLong(upload -> upload.start().sizeBytes() - upload.storedBytes())
-        .sum();
+  /**
+   * Returns the disk space in which {@code newUpload} and all begun uploads can be completed, and
+   * their jobs can run one at a time in any order.
+   */
+  public static long sumRequiredBytes(MatchState match, FanUpload newUpload) {
+    long requiredBytes = newUpload.start().sizeBytes();
+    long maxJobBytes = newUpload.getJobBytes();
+    for (FanUpload upload : match.getUploads().listUploads()) {
+      if (upload.storedBytes() > 0 && upload.stage() != Stage.PENDING) {
+        requiredBytes += upload.start().sizeBytes() - upload.storedBytes();
+        requiredBytes += upload.stage() == Stage.TRANSCODING ? 0 : FanUpload.STORED_PREVIEW_BYTES;
+        maxJobBytes = Math.max(maxJobBytes, upload.getJobBytes());
+      }
+    }
+    return requiredBytes + maxJobBytes;
   }
 
   /**
