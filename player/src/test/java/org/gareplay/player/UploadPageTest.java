@@ -43,6 +43,7 @@ class UploadPageTest extends PageFixture {
 
   private volatile Map<?, ?> start = Map.of();
   private volatile int maxStoredBytes = Integer.MAX_VALUE;
+  private volatile int excessStatus = 503;
   private volatile String checkResult = "accepted";
   private volatile String refusal = "";
   private volatile Map<String, Object> clip = Map.of("state", "pending");
@@ -68,7 +69,7 @@ class UploadPageTest extends PageFixture {
   private void storePiece(Context context) throws IOException {
     byte[] piece = context.bodyInputStream().readAllBytes();
     if (stored.size() >= maxStoredBytes) {
-      statuses.add(503);
+      statuses.add(excessStatus);
     } else if (String.valueOf(stored.size()).equals(context.queryParam("offset"))) {
       stored.writeBytes(piece);
     }
@@ -101,6 +102,20 @@ class UploadPageTest extends PageFixture {
     Assertions.assertThat(stored.toByteArray()).isEqualTo(recording);
     Assertions.assertThat(start.get("title")).isEqualTo("Tor & Jubel ⚽");
     assertThatList(List.copyOf(statuses)).isEmpty();
+  }
+
+  @Test
+  void reportsAFullDiskAndContinuesOnceItHasSpace() {
+    maxStoredBytes = 0;
+    excessStatus = 507;
+    chooseRecording();
+    assertThat(page.locator("#share-status"))
+        .hasText("The venue has no space left. Sending continues by itself.");
+
+    maxStoredBytes = Integer.MAX_VALUE;
+
+    assertThat(page.locator("#share-status")).containsText(SENT);
+    Assertions.assertThat(stored.toByteArray()).isEqualTo(recording);
   }
 
   @Test
@@ -220,16 +235,20 @@ class UploadPageTest extends PageFixture {
 
   @Test
   void reportsTheUploadsThatAnEarlierReleaseStored() {
-    clip = Map.of("state", "published");
     page.evaluate(
         "localStorage.setItem('gareplay.pending-uploads.v1', JSON.stringify([{id: '1', title: 'A'},"
             + " {id: '2', title: 'B', name: 'upload-1'}, {id: '3', title: 'C', name: 'c', decision: 'Decided.'}]))");
     page.reload();
 
-    assertThat(page.locator("#notices p")).hasCount(3);
-    assertThatList(page.locator("#notices p").allTextContents())
-        .containsExactlyInAnyOrder(
-            "Decided.", "“A” was not shared: sending was interrupted.", "The venue approved “B”.");
+    // The second notice waits for IndexedDB, so the approval must not race with it.
+    assertThat(page.locator("#notices p")).hasCount(2);
+    clip = Map.of("state", "published");
+
+    assertThat(page.locator("#notices p"))
+        .hasText(
+            new String[] {
+              "Decided.", "“A” was not shared: sending was interrupted.", "The venue approved “B”."
+            });
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fan's upload in pieces, through the API. */
 @Timeout(300)
@@ -166,11 +167,25 @@ class FanUploadTest {
 
     origins.servers[0].getReplica().executeCommand(new Command.ModerateClip(name, true));
 
-    waitUntil(() -> origins.requestAsOperator(0, "GET clips/" + name).has("transcoding_error"));
+    waitUntil(() -> !origins.requestAsOperator(0, "GET clips/" + name).has("transcoding"));
     JsonNode clip = origins.requestAsOperator(0, "GET clips/" + name);
     assertThat(clip.path("transcoding_error").asText()).contains("damaged");
     assertThat(clip.path("state").asText()).isEqualTo("pending");
     assertThat(requestPreview(name, 0)).isEqualTo(200);
+    assertThat(requestPreview(name, 1)).isEqualTo(404);
+  }
+
+  @Test
+  @ExpectedToFail("Only the key and the size identify a file")
+  void shouldRefuseAnotherFileOfTheSameSizeUnderAUsedKey() throws Exception {
+    sendPiece(0, startTransfer(0, fan, VIDEO.length).path("name").asText(), 0, PIECE_BYTES);
+    String name = startTransfer(0, fan, VIDEO.length).path("name").asText();
+
+    HttpResponse<byte[]> response =
+        origins.sendRequest(
+            0, fan, "POST uploads/" + name + "/data?offset=0", new byte[PIECE_BYTES]);
+
+    assertThat(response.statusCode()).isEqualTo(409);
   }
 
   @Test

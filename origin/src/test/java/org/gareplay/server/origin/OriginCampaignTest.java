@@ -123,6 +123,10 @@ class OriginCampaignTest {
       assertThat(cluster.edge.clipEntries.values())
           .extracting(ClipEntry::name, ClipEntry::withdrawn)
           .doesNotHaveDuplicates();
+      assertThat(cluster.edge.clipEntries.values())
+          .filteredOn(ClipEntry::withdrawn)
+          .extracting(ClipEntry::name)
+          .isSubsetOf(uploads.listNamesWithDeletionRequest());
       assertThat(clipNames)
           .isSubsetOf(cluster.edge.clipEntries.values().stream().map(ClipEntry::name).toList());
       operators.assertNothingIsLost();

@@ -7,11 +7,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.server.origin.VirtualTranscoders.Outcome;
 import org.gareplay.server.origin.entry.Clip;
 import org.gareplay.server.origin.entry.Command;
+import org.gareplay.server.origin.entry.CommandResult;
+import org.gareplay.server.origin.entry.CommandResult.Status;
 import org.gareplay.server.origin.entry.RecordingChange.AddPiece;
 import org.gareplay.server.origin.entry.UploadChange;
 import org.gareplay.server.origin.state.FanUpload;
@@ -36,6 +39,8 @@ final class UploadWorkload {
     boolean stored;
     boolean approvalRequested;
     boolean approved;
+    boolean rejectionRequested;
+    boolean rejectionRefused;
     boolean deletionRequested;
     boolean deleted;
 
@@ -79,12 +84,14 @@ final class UploadWorkload {
 
   void submitCommand() {
     transcoders.jobDurationMs = random.nextInt(1500);
-    List<Fan> active = fans.stream().filter(fan -> fan.stored && !fan.deletionRequested).toList();
+    List<Fan> active =
+        fans.stream()
+            .filter(fan -> fan.stored && !fan.deletionRequested && !fan.rejectionRequested)
+            .toList();
     if (!active.isEmpty()) {
       Fan fan = active.get(random.nextInt(active.size()));
       if (random.nextInt(8) == 0) {
-        fan.deletionRequested = true;
-        submitCommand(new Command.RejectClip(fan.getName()), () -> fan.deleted = true);
+        rejectUpload(fan);
       } else {
         fan.approvalRequested = true;
         submitCommand(new Command.ModerateClip(fan.getName(), true), () -> fan.approved = true);
@@ -97,6 +104,22 @@ final class UploadWorkload {
     } else {
       storeUpload();
     }
+  }
+
+  private void rejectUpload(Fan fan) {
+    fan.rejectionRequested = true;
+    submitToAnyReplica(
+        new Command.RejectClip(fan.getName()),
+        result -> {
+          fan.deleted |= result.isOk();
+          fan.rejectionRefused =
+              result.status() == Status.CONFLICT || result.status() == Status.NOT_FOUND;
+        });
+  }
+
+  /** Returns the only uploads that may be withdrawn from phones. */
+  List<String> listNamesWithDeletionRequest() {
+    return fans.stream().filter(fan -> fan.deletionRequested).map(Fan::getName).toList();
   }
 
   private void storeUpload() {
@@ -114,18 +137,19 @@ final class UploadWorkload {
   }
 
   private void submitCommand(Command command, Runnable onSuccess) {
+    submitToAnyReplica(
+        command,
+        result -> {
+          if (result.isOk()) {
+            onSuccess.run();
+          }
+        });
+  }
+
+  private void submitToAnyReplica(Command command, Consumer<CommandResult> resultListener) {
     VirtualCluster.Node node = cluster.nodes.get(random.nextInt(3));
     node.scheduleCall(
-        cluster.nowUs,
-        () ->
-            node.origin.submitCommand(
-                node.getLocalUs(),
-                command,
-                result -> {
-                  if (result.isOk()) {
-                    onSuccess.run();
-                  }
-                }));
+        cluster.nowUs, () -> node.origin.submitCommand(node.getLocalUs(), command, resultListener));
   }
 
   /** Only a read reveals the file that {@link DiskFaults} has made unreadable, and repairs it. */
@@ -186,7 +210,14 @@ final class UploadWorkload {
     FanUpload upload = match.getUploads().findUpload(fan.getName());
     Clip clip = match.getCatalogue().findClip(fan.getName());
     if (upload == null && (clip == null || !clip.isOpen())) {
-      assertThat(fan.deletionRequested || !fan.stored).as("%s may be gone", fan.getName()).isTrue();
+      boolean rejected =
+          fan.rejectionRequested
+              && !fan.rejectionRefused
+              && clip != null
+              && !match.getCatalogue().wasApproved(fan.getName());
+      assertThat(fan.deletionRequested || rejected || !fan.stored)
+          .as("%s may be gone", fan.getName())
+          .isTrue();
       assertThat(match.getRecordings().listRecordings(fan.getName())).isEmpty();
       return;
     }

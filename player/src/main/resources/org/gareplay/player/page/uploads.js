@@ -32,6 +32,12 @@ function reportFailure({ id, title }, reason) {
   reportResult(translate('“{title}” was not shared: {reason}.', { title, reason }), id);
 }
 
+function describeRetry(status, retryAfterS) {
+  if (status === STATUS_DISK_FULL) return translate('The venue has no space left. Sending continues by itself.');
+  if (status === STATUS_TOO_MANY) return translate('The venue can take your video in about {seconds} s. It is sent by itself.', { seconds: retryAfterS ?? 60 });
+  return translate('The venue cannot be reached. Sending continues by itself.');
+}
+
 async function sendUpload(upload, blob, signal) {
   const { id, title, sizeBytes } = upload;
   const onProgress = ({ name, state, stored_bytes }) => {
@@ -42,12 +48,7 @@ async function sendUpload(upload, blob, signal) {
   const onRetry = ({ status, retryAfterS }) => {
     // Another tab has deleted the upload, which a new start would undo.
     if ((findUpload(id)?.state ?? 'deleting') === 'deleting') running.controller.abort();
-    showStatus(
-      [STATUS_TOO_MANY, STATUS_DISK_FULL].includes(status)
-        ? translate('The venue can take your video in about {seconds} s. It is sent by itself.', { seconds: retryAfterS ?? 60 })
-        : translate('The venue cannot be reached. Sending continues by itself.'),
-      id,
-    );
+    showStatus(describeRetry(status, retryAfterS), id);
   };
   const { state, error } = await transferRecording(upload, blob, { signal, onProgress, onRetry });
   if (state === 'accepted') {
