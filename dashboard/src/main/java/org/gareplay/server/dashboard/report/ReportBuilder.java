@@ -30,7 +30,7 @@ public final class ReportBuilder {
       List.of(
           "The time that a phone's player takes to show a segment: the delay ends when it gets it.",
           "Distinct fans: nothing that identifies a phone is stored.",
-          "A phone's wait for a camera between its last report to one edge and its first to another.",
+          "A phone's wait for a camera while it changes edge, or reaches none for over 15 s.",
           "What a phone played after its last contact with an edge, if its app was closed before the next one.");
 
   /** A stand with less moving video than this in a minute has an incident. */
@@ -73,25 +73,34 @@ public final class ReportBuilder {
       coverage.addInterval(record.startMs(), record.endMs());
       addRecord(record);
     }
-    records.stream()
-        .mapToLong(AudienceRecord::recordingSinceMs)
-        .distinct()
-        .forEach(sinceMs -> addLostRecords(edgeId, coverage, sinceMs));
+    Map<Long, Long> firstStartsMsBySinceMs = new TreeMap<>();
+    records.forEach(
+        record ->
+            firstStartsMsBySinceMs.merge(record.recordingSinceMs(), record.startMs(), Math::min));
+    firstStartsMsBySinceMs.forEach(
+        (sinceMs, firstStartMs) -> addLostRecords(edgeId, coverage, sinceMs, firstStartMs));
     int unreadableCount = texts.size() - records.size();
     if (unreadableCount > 0) {
       missing.add("Edge %d has unreadable records: %d.".formatted(edgeId, unreadableCount));
     }
   }
 
-  /** Notes a gap in which the edge was recording, whether or not the surviving records span it. */
-  private void addLostRecords(int edgeId, Intervals coverage, long recordingAtMs) {
-    for (Intervals.Interval gap : coverage.listGaps(0, Long.MAX_VALUE)) {
-      if (gap.startMs() + BOUNDARY_TOLERANCE_MS < recordingAtMs && recordingAtMs < gap.endMs()) {
-        String start = gap.startMs() == 0 ? "the start of the match" : formatTime(gap.startMs());
-        missing.add(
-            "Edge %d has lost its records from %s to %s."
-                .formatted(edgeId, start, formatTime(recordingAtMs)));
-      }
+  /**
+   * Notes a loss if the edge was recording in its last gap before {@code restartedAtMs}. A jump of
+   * match time makes {@code recordingAtMs} too early, so an earlier gap proves nothing.
+   */
+  private void addLostRecords(
+      int edgeId, Intervals coverage, long recordingAtMs, long restartedAtMs) {
+    List<Intervals.Interval> gaps = coverage.listGaps(0, restartedAtMs);
+    if (gaps.isEmpty()) {
+      return;
+    }
+    Intervals.Interval gap = gaps.get(gaps.size() - 1);
+    if (gap.startMs() + BOUNDARY_TOLERANCE_MS < recordingAtMs && recordingAtMs < gap.endMs()) {
+      String start = gap.startMs() == 0 ? "the start of the match" : formatTime(gap.startMs());
+      missing.add(
+          "Edge %d has lost its records from %s to %s."
+              .formatted(edgeId, start, formatTime(recordingAtMs)));
     }
   }
 

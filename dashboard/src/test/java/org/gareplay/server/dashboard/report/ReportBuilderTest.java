@@ -211,6 +211,29 @@ class ReportBuilderTest {
   }
 
   @Test
+  void namesNoLossIfMatchTimeJumpsAtARestart() throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try (AudienceStore store = new AudienceStore(null)) {
+      AudienceRecorder recorder = new AudienceRecorder(store);
+      recorder.addSample(1, START_MS - 21_000, true, AudienceSample.NONE);
+      recorder.addSample(1, START_MS - 20_000, true, AudienceSample.NONE);
+      recorder = new AudienceRecorder(store);
+      recorder.addSample(1, START_MS, true, AudienceSample.NONE);
+      recorder.addEarlierRun(START_MS - 600_000);
+      recorder.addSample(
+          1,
+          START_MS + 1000,
+          true,
+          new AudienceSample(
+              Map.of("main", Map.of(0, HEALTHY)), List.of(), List.of(), Map.of(), List.of(), 0));
+      store.copyRecords("00000000", lines);
+    }
+    builder.addEdge(0, lines.toString(UTF_8));
+
+    assertThat(builder.buildReport("00000000", List.of()).missing()).isEmpty();
+  }
+
+  @Test
   void takesThePeakFromTheBusiestIntervalOfAllEdges() throws IOException {
     for (int block = 0; block < 2; block++) {
       Presence eightPhones = new Presence(Map.of("main", 80_000L), Map.of(block, 80_000L));
