@@ -40,6 +40,22 @@ public record Viewing(
         fullMs, reducedMs, keyOnlyMs, newSkippedMs, playedBytes, weightedDelaySum, playCounts);
   }
 
+  /** Removes {@code removedMs} of {@link #sumWatchedMs}, and keeps the shares and means. */
+  public Viewing subtractWatchedMs(long removedMs) {
+    if (removedMs == 0) {
+      return this;
+    }
+    double share = 1 - (double) removedMs / sumWatchedMs();
+    return new Viewing(
+        Math.round(share * fullMs),
+        Math.round(share * reducedMs),
+        Math.round(share * keyOnlyMs),
+        skippedMs,
+        Math.round(share * playedBytes),
+        Math.round(share * weightedDelaySum),
+        playCounts);
+  }
+
   public boolean isEmpty() {
     return sumSubscribedMs() == 0 && playCounts.isEmpty();
   }

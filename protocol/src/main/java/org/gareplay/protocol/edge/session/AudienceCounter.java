@@ -100,6 +100,7 @@ public final class AudienceCounter {
     private final long[] reportTimesUs = new long[REMEMBERED_REPORT_COUNT];
     private long reportCount;
     final WaitCounter waits = new WaitCounter();
+    final SendTimeEstimator sendTimes = new SendTimeEstimator();
     long presentUntilMs;
 
     /** The counted reports that the phone may repeat elsewhere, until its next status tells. */
@@ -207,6 +208,7 @@ public final class AudienceCounter {
     long nowMs = nowUs / 1000;
     Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
     settleReports(nowUs, reporter, reportedAtUs, report.earlierUnconfirmed());
+    long sentAtMs = reporter.sendTimes.estimateSendTimeMs(nowMs, reportedAtUs / 1000);
     CameraOutages awaited = reporter.waits.findCamera(nowMs);
     Camera watched = camerasByStreamId.get(report.streamId());
     long waitMs = reporter.waits.takeWaitMs(nowMs, watched == null ? null : watched.outages);
@@ -217,11 +219,11 @@ public final class AudienceCounter {
         reporter.addRecentReport(
             new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs, nowUs));
         addViewing(
-            nowMs,
+            sentAtMs,
             reporter,
             getCameraName(report),
             block,
-            added.withSkippedMs(reporter.waits.subtractWaitMs(added.skippedMs())));
+            reporter.waits.subtractWait(added, computeToleranceMs(nowMs, awaited)));
       }
     }
     // Outcomes of another camera show that the status of a switch was lost.
@@ -229,7 +231,7 @@ public final class AudienceCounter {
         && waitMs > 0
         && (!report.hasOutcomes() || report.playedStreamId() == awaited.getEntry().streamId())) {
       addViewing(
-          nowMs,
+          sentAtMs,
           reporter,
           registerCamera(awaited.getEntry()),
           block,
@@ -237,14 +239,23 @@ public final class AudienceCounter {
     }
   }
 
-  private void addViewing(long nowMs, Reporter reporter, String camera, int block, Viewing added) {
+  /** Outcomes are whole segments, and continue for the playout delay after a camera stalls. */
+  private long computeToleranceMs(long nowMs, @Nullable CameraOutages camera) {
+    return camera == null
+        ? 0
+        : camera.getEntry().format().segmentMs()
+            + (camera.isStalled(nowMs) ? directory.playoutDelayMs() : 0);
+  }
+
+  private void addViewing(
+      long sentAtMs, Reporter reporter, String camera, int block, Viewing added) {
     viewing
         .computeIfAbsent(camera, key -> new HashMap<>())
         .merge(block, added, Viewing::addViewing);
     if (added.sumSubscribedMs() > 0) {
       reporter.presentUntilMs =
           presence.addReport(
-              nowMs, reporter.presentUntilMs, camera, block, added.sumSubscribedMs());
+              sentAtMs, reporter.presentUntilMs, camera, block, added.sumSubscribedMs());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.session;
 
+import org.gareplay.protocol.edge.Viewing;
 import org.gareplay.protocol.tower.PlaybackReport;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,11 @@ final class WaitCounter {
   private long cameraTotalMs;
   private long waitedAtMs;
 
-  /** The counted wait that no skipped segment has repeated yet. */
+  /** The counted wait that no outcome has repeated yet. */
   private long unmatchedWaitMs;
+
+  /** The counted time less the elapsed time, since the report before the unmatched wait. */
+  private long excessMs;
 
   /** Returns the camera that the phone is subscribed to, unless its report is overdue. */
   @Nullable CameraOutages findCamera(long nowMs) {
@@ -28,7 +32,9 @@ final class WaitCounter {
   long takeWaitMs(long nowMs, @Nullable CameraOutages nextCamera) {
     CameraOutages watched = findCamera(nowMs);
     long waitMs = watched == null ? 0 : watched.getTotalMs() - cameraTotalMs;
-    unmatchedWaitMs = waitMs + (nowMs - waitedAtMs > BACKLOG_TIMEOUT_MS ? 0 : unmatchedWaitMs);
+    long earlierWaitMs = nowMs - waitedAtMs > BACKLOG_TIMEOUT_MS ? 0 : unmatchedWaitMs;
+    unmatchedWaitMs = earlierWaitMs + waitMs;
+    excessMs = (earlierWaitMs == 0 ? 0 : excessMs) + waitMs - (nowMs - reportedAtMs);
     waitedAtMs = waitMs > 0 ? nowMs : waitedAtMs;
     camera = nextCamera;
     cameraTotalMs = nextCamera == null ? 0 : nextCamera.getTotalMs();
@@ -37,12 +43,21 @@ final class WaitCounter {
   }
 
   /**
-   * Returns the part of {@code skippedMs} that is not counted as a wait. A phone skips the numbers
-   * of an outage if it hears no timeline, or if the camera sends their video late.
+   * Returns the part of {@code outcomes} that is not counted as a wait. A phone skips the numbers
+   * of an outage if it hears no timeline, and skips or plays them if the camera sends them late.
+   *
+   * @param toleranceMs by how much the counted time may lead the elapsed time
    */
-  long subtractWaitMs(long skippedMs) {
-    long matchedMs = Math.min(skippedMs, unmatchedWaitMs);
-    unmatchedWaitMs -= matchedMs;
-    return skippedMs - matchedMs;
+  Viewing subtractWait(Viewing outcomes, long toleranceMs) {
+    long skippedMs = Math.min(outcomes.skippedMs(), unmatchedWaitMs);
+    unmatchedWaitMs -= skippedMs;
+    excessMs += outcomes.sumSubscribedMs() - skippedMs;
+    long watchedMs =
+        Math.max(
+            0,
+            Math.min(excessMs - toleranceMs, Math.min(outcomes.sumWatchedMs(), unmatchedWaitMs)));
+    unmatchedWaitMs -= watchedMs;
+    excessMs -= watchedMs;
+    return outcomes.withSkippedMs(outcomes.skippedMs() - skippedMs).subtractWatchedMs(watchedMs);
   }
 }
