@@ -61,10 +61,16 @@ public sealed interface DownlinkMessage {
   /**
    * Answers a request that the phone sent at {@code requestSentAtUs}.
    *
-   * @param playbackCounted whether the request's playback reports need no {@link
+   * @param playbackCounted whether the edge has counted the request's playback reports
+   * @param confirmationPending whether the counted reports still need a {@link
    *     PlaybackConfirmation}
    */
-  record TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed, boolean playbackCounted)
+  record TimeReply(
+      long requestSentAtUs,
+      long edgeTimeUs,
+      FeedState feed,
+      boolean playbackCounted,
+      boolean confirmationPending)
       implements DownlinkMessage {
     static final int TYPE_CODE = 1;
     private static final List<FeedState> STATES = Arrays.asList(FeedState.values());
@@ -75,7 +81,7 @@ public sealed interface DownlinkMessage {
     }
 
     public TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed) {
-      this(requestSentAtUs, edgeTimeUs, feed, false);
+      this(requestSentAtUs, edgeTimeUs, feed, false, false);
     }
 
     static TimeReply readFrom(WireReader reader) {
@@ -90,23 +96,26 @@ public sealed interface DownlinkMessage {
                 + Times.MAX_US / 2);
       }
       int flags = reader.readUint8();
+      boolean counted = (flags & PLAYBACK_COUNTED_FLAG) != 0;
       return new TimeReply(
           requestSentAtUs,
           edgeTimeUs,
           STATES.get(
               WireReader.checkRange(
                   "feed state", flags & ~PLAYBACK_COUNTED_FLAG, 0, STATES.size() - 1)),
-          (flags & PLAYBACK_COUNTED_FLAG) != 0);
+          counted,
+          counted && reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter(18)
-          .writeInt8(TYPE_CODE)
-          .writeInt64(requestSentAtUs)
-          .writeInt64(edgeTimeUs)
-          .writeInt8(STATES.indexOf(feed) | (playbackCounted ? PLAYBACK_COUNTED_FLAG : 0))
-          .toByteArray();
+      WireWriter writer =
+          new WireWriter(19)
+              .writeInt8(TYPE_CODE)
+              .writeInt64(requestSentAtUs)
+              .writeInt64(edgeTimeUs)
+              .writeInt8(STATES.indexOf(feed) | (playbackCounted ? PLAYBACK_COUNTED_FLAG : 0));
+      return (confirmationPending ? writer.writeInt8(1) : writer).toByteArray();
     }
   }
 

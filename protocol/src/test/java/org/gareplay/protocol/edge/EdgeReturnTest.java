@@ -198,11 +198,10 @@ class EdgeReturnTest {
     long sentAtUs = head.getLocalUs();
     long staleAtUs = network.getNowUs();
     head.receiveTowerMessage(
-        0, new DownlinkMessage.TimeReply(sentAtUs, staleAtUs, FeedState.STALE, false).toBytes());
+        0, new DownlinkMessage.TimeReply(sentAtUs, staleAtUs, FeedState.STALE).toBytes());
     head.receiveTowerMessage(
         1,
-        new DownlinkMessage.TimeReply(sentAtUs, staleAtUs + offsetUs, FeedState.FRESH, false)
-            .toBytes());
+        new DownlinkMessage.TimeReply(sentAtUs, staleAtUs + offsetUs, FeedState.FRESH).toBytes());
 
     assertThat(head.listUplink(UplinkMessage.Leave.class)).hasSize(expectedMoveCount);
   }
@@ -248,8 +247,7 @@ class EdgeReturnTest {
     for (int index = 0; index < 5; index++) {
       member.receiveTowerMessage(
           1,
-          new DownlinkMessage.TimeReply(sentAtUs, network.getNowUs(), FeedState.STALE, false)
-              .toBytes());
+          new DownlinkMessage.TimeReply(sentAtUs, network.getNowUs(), FeedState.STALE).toBytes());
     }
 
     assertPromptMoveAfterCrash(member);

@@ -166,6 +166,27 @@ class FanCutTest {
     assertThat(member.fetchedClipIndexes).containsExactly(0, 1);
   }
 
+  @Test
+  void shouldListASavedCutsClipThatPrecedesTheSynchronisedEntries() {
+    List<TestSegment> segments = network.streamSegments(1);
+    member.running = false;
+    network.origin.publishClip("cut", segments);
+    for (int index = 0; index < 70; index++) {
+      network.origin.publishClip("other", segments);
+    }
+    network.runFor(SECOND_US);
+    member.running = true;
+    network.runFor(15 * SECOND_US);
+    assertThat(member.catalogueChanges).noneMatch(clip -> clip.name().equals("cut"));
+
+    requestCut(member, CUT);
+    network.runFor(SECOND_US / 10);
+    answerCuts(edge, new CutResult(Status.SAVED, "cut", 1));
+    network.runFor(SECOND_US / 5);
+
+    assertThat(member.catalogueChanges).anyMatch(clip -> clip.name().equals("cut"));
+  }
+
   private void requestCut(TestPhone phone, FanCut cut) {
     phone.getNode().requestCut(phone.getLocalUs(), cut, results::add);
   }

@@ -5,6 +5,7 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -14,11 +15,13 @@ import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The edges count each outcome of a phone once, whatever happens to its reports. */
 class LatePlaybackTest {
@@ -190,6 +193,47 @@ class LatePlaybackTest {
     assertThat(phone.listUplink(UplinkMessage.LatePlayback.class).isEmpty()).isEqualTo(stored);
   }
 
+  @Test
+  void shouldSendAnOutagesReportsToAnEdgeThatCannotStoreUntilItHasCountedThem() {
+    network.edges.forEach(edge -> edge.storingAudience = true);
+    phone.towerConnected = false;
+    network.streamSegments(120);
+    phone.towerConnected = true;
+    network.streamSegments(5);
+    endCamera();
+
+    assertEachOutcomeCountedOnce();
+    assertThat(phone.listUplink(UplinkMessage.LatePlayback.class)).hasSizeGreaterThan(1);
+    phone.clearTraffic();
+    network.streamSegments(15);
+    assertThat(phone.listUplink(UplinkMessage.LatePlayback.class)).isEmpty();
+  }
+
+  /** Such a phone reads a TimeReply up to its flags, and knows no PlaybackConfirmation. */
+  @Test
+  void shouldConfirmReportsToAPhoneThatReadsNoAppendedField() {
+    network.edges.forEach(edge -> edge.storingAudience = true);
+    network.interceptor =
+        (link, message) ->
+            List.of(
+                link == TestNetwork.Link.DOWNLINK
+                        && DownlinkMessage.parseMessage(message)
+                            instanceof DownlinkMessage.TimeReply
+                    ? Arrays.copyOf(message, new DownlinkMessage.TimeReply(0, 0).toBytes().length)
+                    : message);
+    phone.towerConnected = false;
+    network.streamSegments(20);
+    phone.towerConnected = true;
+    network.streamSegments(10);
+    phone.clearTraffic();
+    network.streamSegments(10);
+    assertThat(phone.listDownlink(DownlinkMessage.TimeReply.class))
+        .anyMatch(DownlinkMessage.TimeReply::playbackCounted);
+    endCamera();
+
+    assertEachOutcomeCountedOnce();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void shouldCountTheWaitForACameraThatIsStoppedOrSilent(boolean stopped) {
@@ -208,6 +252,20 @@ class LatePlaybackTest {
             samples.get(0).viewing().get("live").get(0).skippedMs()
                 + samples.get(2).viewing().get("live").get(0).skippedMs())
         .isBetween(37_000L, 40_000L);
+  }
+
+  @Test
+  @ExpectedToFail("Only the edge measures waits, between statuses at most 15 s apart.")
+  void shouldCountTheWaitOfAPhoneWithoutATowerLink() {
+    phone.uplinkFilter = message -> new UplinkMessage.Ping(phone.getLocalUs());
+    network.runFor(25 * SECOND_US);
+    network.origin.restartCamera();
+    network.streamSegments(1);
+    phone.uplinkFilter = message -> message;
+    network.streamSegments(15);
+    takeSamples();
+
+    assertThat(samples.get(0).viewing().get("live").get(0).skippedMs()).isGreaterThan(20_000);
   }
 
   @Test

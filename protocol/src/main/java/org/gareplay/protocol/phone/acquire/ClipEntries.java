@@ -14,6 +14,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.CutResult;
 import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Keeps the clip catalogue current: applies verified entries, and requests the missing ones. */
@@ -107,6 +108,13 @@ public final class ClipEntries {
                   requests.requestRecord(
                       new RecordKey(RecordKey.Kind.CLIP, sequence),
                       RecordRequests.Route.RADIO_ONLY));
+    }
+  }
+
+  /** The entry that precedes {@code result} is ignored if it is below the synchronised range. */
+  public void lookUpSavedCut(CutResult result) {
+    if (result.sequence() > 0 && catalogue.findClip(result.text()) == null) {
+      lookUpClip(result.text());
     }
   }
 

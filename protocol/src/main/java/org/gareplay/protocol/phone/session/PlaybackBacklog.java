@@ -17,6 +17,9 @@ final class PlaybackBacklog {
     LatePlayback.Entry entry;
     long sentAtUs;
 
+    /** Whether an edge has counted the report, perhaps only in memory. */
+    boolean counted;
+
     PendingReport(LatePlayback.Entry entry) {
       this.entry = entry;
       sentAtUs = entry.reportedAtUs();
@@ -46,10 +49,17 @@ final class PlaybackBacklog {
     pendingReports.removeIf(pending -> pending.sentAtUs == requestSentAtUs);
   }
 
+  void markCounted(long requestSentAtUs) {
+    pendingReports.forEach(pending -> pending.counted |= pending.sentAtUs == requestSentAtUs);
+  }
+
   /** Returns the oldest reports whose confirmation is overdue, and restarts their timeout. */
-  @Nullable LatePlayback takeOverdueReports(long nowUs) {
+  @Nullable LatePlayback takeOverdueReports(long nowUs, boolean includeCounted) {
     List<LatePlayback.Entry> entries = new ArrayList<>();
     for (PendingReport pending : pendingReports) {
+      if (pending.counted && !includeCounted) {
+        continue;
+      }
       if (nowUs - pending.sentAtUs < PlaybackReport.CONFIRMATION_TIMEOUT_US
           || entries.size() == LatePlayback.MAX_ENTRY_COUNT) {
         break;

@@ -94,7 +94,18 @@ public final class StatusReporter {
    */
   public void onReportsConfirmed(long requestSentAtUs) {
     backlog.confirmReports(requestSentAtUs);
-    UplinkMessage.LatePlayback overdue = backlog.takeOverdueReports(timer.getNowUs());
+    sendOverdueReports(/* includeCounted= */ true);
+  }
+
+  /** An edge that cannot store its counts confirms nothing, so it gets each report only once. */
+  public void onReportsCounted(long requestSentAtUs) {
+    backlog.markCounted(requestSentAtUs);
+    sendOverdueReports(/* includeCounted= */ false);
+  }
+
+  private void sendOverdueReports(boolean includeCounted) {
+    UplinkMessage.LatePlayback overdue =
+        backlog.takeOverdueReports(timer.getNowUs(), includeCounted);
     if (overdue != null) {
       edge.sendMessage(overdue);
     }
