@@ -392,9 +392,11 @@ public final class Origin {
     if (barrier.isLagging()) {
       return barrier.describeLag();
     }
-    return state.getAccess().isReady() && log.hasAppliedRestores()
-        ? null
-        : "the match has not begun yet";
+    if (!log.hasAppliedRestores()) {
+      return "the match has not begun yet: it waits for the restored replica; if that has lost its"
+          + " data, restore the backup again";
+    }
+    return state.getAccess().isReady() ? null : "the match has not begun yet";
   }
 
   private boolean hasPublisher(String stream) {

@@ -32,6 +32,8 @@ class LaterRestrictionsTest {
       later.clipNames().add("clip-" + index);
       cluster.executeCommand(0, new Command.CutClip("clip-" + index, "", "live", 0, 0)).requireOk();
     }
+    // Its command has no effect, and thus no entry.
+    later.deletedUploadNames().add("absent-upload");
     later.writeFile(directory);
     restoredId = cluster.getLeaderId();
     backupIndex = getAppliedIndex();
@@ -60,14 +62,29 @@ class LaterRestrictionsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5, 11, 13})
   void shouldNotListSuchAClipIfTheRestoredReplicaCrashesDuringItsStart(int entryCount) {
-    while (getAppliedIndex() < backupIndex + entryCount) {
-      cluster.advanceMs(1);
-    }
+    advanceUntilApplied(entryCount);
     cluster.crashNode(restoredId);
 
     assertThat(countReplaysRepeatedly()).allMatch(count -> count == 0);
     cluster.startNode(restoredId);
     assertThat(countReplaysRepeatedly()).containsOnly(0);
+  }
+
+  @Test
+  void shouldAskForAnotherRestoreIfTheRestoredReplicaLosesItsDiskDuringItsStart() {
+    advanceUntilApplied(5);
+    cluster.replaceDisk(restoredId, new SimulatedDisk());
+    cluster.startNode(restoredId);
+
+    assertThat(countReplaysRepeatedly()).isEmpty();
+    assertThat(cluster.getProblem((restoredId + 1) % 3)).contains("restore the backup again");
+  }
+
+  private void advanceUntilApplied(int entryCount) {
+    for (int elapsedMs = 0; getAppliedIndex() < backupIndex + entryCount; elapsedMs++) {
+      assertThat(elapsedMs).isLessThan(20_000);
+      cluster.advanceMs(1);
+    }
   }
 
   private long getAppliedIndex() {

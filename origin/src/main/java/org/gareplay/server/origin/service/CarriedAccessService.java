@@ -72,7 +72,7 @@ public final class CarriedAccessService {
 
   /** Runs {@code onEnd} once the command is in force, or a repetition cannot succeed. */
   private void submitCommand(Command command, Runnable onEnd) {
-    commands.submitCommand(
+    commands.submitCarriedCommand(
         command,
         result -> {
           dueUs = replica.context().getNowUs() + (result.isOk() ? 0 : RETRY_DELAY_US);

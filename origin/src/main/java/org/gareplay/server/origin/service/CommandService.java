@@ -118,6 +118,13 @@ public final class CommandService {
     submitter.submitCommand(drawRequestId(), command, actor, callback);
   }
 
+  /** Submits a command that reads wait for, so that its answer cannot wait for a read. */
+  void submitCarriedCommand(Command command, Consumer<CommandResult> callback) {
+    long requestId = drawRequestId();
+    submitter.submitCommand(requestId, command, null, callback);
+    submitter.skipBarrier(requestId);
+  }
+
   /**
    * Submits {@code commands} one after another, and reports the first failure or the last result.
    */

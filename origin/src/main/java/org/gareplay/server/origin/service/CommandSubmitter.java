@@ -40,6 +40,7 @@ final class CommandSubmitter {
     final @Nullable Actor actor;
     final Consumer<CommandResult> callback;
     final long deadlineUs;
+    boolean barrierNeeded = true;
     int sentTerm = NO_TERM;
     long retryUs;
     @Nullable CommandResult result;
@@ -95,6 +96,14 @@ final class CommandSubmitter {
     }
   }
 
+  /** Lets the local leader answer {@code requestId} while the replica serves no reads. */
+  void skipBarrier(long requestId) {
+    Submission submission = submissions.get(requestId);
+    if (submission != null) {
+      submission.barrierNeeded = false;
+    }
+  }
+
   void onLeadershipChanged() {
     submissions.values().forEach(submission -> submission.sentTerm = NO_TERM);
   }
@@ -124,6 +133,11 @@ final class CommandSubmitter {
   }
 
   void onLocalReply(CommandRequest.Reply reply) {
+    Submission submission = submissions.get(reply.requestId());
+    if (submission != null && !submission.barrierNeeded) {
+      onPeerReply(reply);
+      return;
+    }
     barrier.awaitCurrent(
         result -> {
           if (result.isOk()) {
