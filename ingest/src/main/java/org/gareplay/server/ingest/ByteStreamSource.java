@@ -41,7 +41,10 @@ final class ByteStreamSource implements Source {
   private volatile List<RecordedPart> recordedParts = List.of();
   private volatile @Nullable IOException failure;
   private volatile boolean manifest;
+
+  /** The probes of a download have their own timeouts. */
   private volatile boolean probing;
+
   private volatile long byteCount;
   private volatile boolean ended;
   private volatile boolean closed;
@@ -147,7 +150,6 @@ final class ByteStreamSource implements Source {
       return parts.takeItem(timeout.toNanos());
     } catch (TimeoutException e) {
       if (probing) {
-        // ffprobe has its own timeout.
         return parts.takeItem();
       }
       throw Decoder.createTimeoutError(input, timeout);
@@ -230,7 +232,10 @@ final class ByteStreamSource implements Source {
     // A server may answer only one request at a time.
     closeConnection();
     probing = true;
-    return VideoProbe.selectMainVideo(input);
+    MovieHeader header = MovieHeader.readHeader(input);
+    Input selected = header.countVideoTracks() > 1 ? VideoProbe.selectMainVideo(input) : input;
+    EditListCheck.checkEdits(selected, header);
+    return selected;
   }
 
   private synchronized void openLocation(Input selected) {

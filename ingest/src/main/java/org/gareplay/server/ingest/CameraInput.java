@@ -114,6 +114,7 @@ public record CameraInput(
     File file = new File(location);
     Input input;
     boolean seekable = true;
+    boolean probed = false;
     AudioChannels channels = audioChannels;
     if (file.isFile() && PlaylistSource.isDashManifest(location)) {
       input = Input.ofFile(location, true, options, Path.of(location));
@@ -127,7 +128,8 @@ public record CameraInput(
       if (ContainerLayout.readLayout(file.toPath(), /* trusted= */ true).isTruncated()) {
         LOGGER.atWarn().addKeyValue("input", location).log("the file is truncated");
       }
-      VideoProbe probe = VideoProbe.probeInput(selectAudio(input, channels));
+      VideoProbe probe = VideoProbe.probeInput(input);
+      probed = true;
       seekable = probe.seekable();
       channels = probe.adaptChannels(channels, audioTrack == null ? 0 : audioTrack);
       input = probe.adaptInput(input, channels);
@@ -154,7 +156,14 @@ public record CameraInput(
     if (ffmpegFormat != null && input.relayed()) {
       checkFormat(ffmpegFormat);
     }
-    input = selectAudio(input, channels);
+    if (audioTrack == null) {
+      input = input.withAudio(input.audioStream(), channels);
+    } else {
+      input = audioTrack > 0 ? input.withAudioTrack(audioTrack, channels) : input.withoutSound();
+    }
+    if (probed) {
+      EditListCheck.checkEdits(input);
+    }
     return input
         .withVideo(input.findVideoIndex() > 0 ? input.videoStream() : null)
         .withDecoderOptions(loop && seekable ? List.of(Input.LOOP_OPTION, "-1") : List.of());
@@ -180,13 +189,6 @@ public record CameraInput(
         throw new InvalidVideoException("--format " + format + " is no input format of ffmpeg");
       }
     }
-  }
-
-  private Input selectAudio(Input input, AudioChannels channels) {
-    if (audioTrack == null) {
-      return input.withAudio(input.audioStream(), channels);
-    }
-    return audioTrack > 0 ? input.withAudioTrack(audioTrack, channels) : input.withoutSound();
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {

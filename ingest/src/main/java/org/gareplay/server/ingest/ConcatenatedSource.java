@@ -44,9 +44,9 @@ final class ConcatenatedSource implements Source {
       Input copy =
           Input.ofFile(
               input.name(), input.trusted(), input.options(), copyFile(recordedParts.size()));
-      Input adapted =
-          VideoProbe.probeInput(copy.withAudioOf(input)).adaptInput(copy, input.audioChannels());
+      Input adapted = VideoProbe.probeInput(copy).adaptInput(copy, input.audioChannels());
       adapted = input.isMuted() || input.selectsAudioTrack() ? adapted.withAudioOf(input) : adapted;
+      EditListCheck.checkEdits(adapted);
       recordedParts.add(new RecordedPart(adapted, 0));
       current = Sources.openContainer(adapted);
       part = current.readPart();

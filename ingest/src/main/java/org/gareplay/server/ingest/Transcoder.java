@@ -38,8 +38,9 @@ public final class Transcoder {
       Recording.SegmentSink sink)
       throws IOException {
     Duration maxDuration = Duration.ofMillis((long) maxSegmentCount * limits.stream().segmentMs());
-    try (Pipeline pipeline =
-        new Pipeline(probe.adaptInput(input, AudioChannels.AUTOMATIC), probe.fitFormat(limits))) {
+    Input adapted = probe.adaptInput(input, AudioChannels.AUTOMATIC);
+    EditListCheck.checkEdits(adapted);
+    try (Pipeline pipeline = new Pipeline(adapted, probe.fitFormat(limits))) {
       pipeline
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));

@@ -8,8 +8,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,15 +60,13 @@ record VideoProbe(
   /**
    * Describes a file.
    *
-   * @throws InvalidVideoException if it has no video, or fails the {@link EditListCheck}
+   * @throws InvalidVideoException if it has no video
    */
   static VideoProbe probeInput(Input input) throws IOException {
     JsonNode result = runProbe(input);
     String format = result.at("/format/format_name").asText();
     if (format.equals("mpegts") && result.path("programs").size() > 1) {
       TransportStreamDemuxer.selectProgram(input, Objects.requireNonNull(input.findRecordedFile()));
-    } else if (format.startsWith("mov,")) {
-      EditListCheck.checkEdits(input);
     }
     List<JsonNode> streams = listStreams(input, result);
     List<JsonNode> audioTracks = filterStreams(streams, "audio");
@@ -89,23 +85,13 @@ record VideoProbe(
         videos.get(videoIndex), videoIndex, filterStreams(streams, "audio"), format);
   }
 
-  /**
-   * Runs the {@link EditListCheck} for MP4 at a URL that accepts ranges, and returns {@code input}
-   * with its main video track.
-   */
+  /** Returns {@code input} with its main video track, for MP4 at a URL that accepts ranges. */
   static Input selectMainVideo(Input input) throws IOException {
-    boolean several =
-        filterStreams(listStreams(input, EditListCheck.checkEdits(input)), "video").size() > 1;
-    return several ? input.withVideo(Input.VIDEO_PREFIX + chooseVideo(input)) : input;
+    int videoIndex = chooseVideo(input);
+    return videoIndex > 0 ? input.withVideo(Input.VIDEO_PREFIX + videoIndex) : input;
   }
 
   static JsonNode runProbe(Input input) throws IOException {
-    return runProbe(input, TIMEOUT, line -> {});
-  }
-
-  /** Returns after {@code logListener} has received the last line of the log. */
-  static JsonNode runProbe(Input input, Duration timeout, Consumer<String> logListener)
-      throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(
         FfmpegProcess.formatArguments(
@@ -113,14 +99,11 @@ record VideoProbe(
                 + ",start_time,duration,nb_frames,nb_read_packets,r_frame_rate,pix_fmt,sample_fmt,channels,codec_name,channel_layout"
                 + ":program=program_num:stream_side_data=rotation:stream_tags=variant_bitrate"
                 + ":stream_disposition=default,attached_pic:format=format_name,size"));
-    CompletableFuture<Boolean> logEnded = new CompletableFuture<>();
     try (FfmpegProcess process =
-        new FfmpegProcess(
-                "ffprobe", arguments, !input.trusted(), logListener, () -> logEnded.complete(true))
-            .setTimeout(timeout)) {
+        new FfmpegProcess("ffprobe", arguments, !input.trusted(), line -> {}, () -> {})
+            .setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(input);
-      logEnded.join();
       return JSON.readTree(output);
     }
   }
@@ -157,7 +140,7 @@ record VideoProbe(
   }
 
   /** Returns the streams of the {@link Input#program}, or all if that is unknown. */
-  static List<JsonNode> listStreams(Input input, JsonNode result) {
+  private static List<JsonNode> listStreams(Input input, JsonNode result) {
     List<String> indexes =
         result
             .path("programs")
@@ -219,7 +202,7 @@ record VideoProbe(
   }
 
   /** Prefers the default track. Only a track that ffmpeg can decode has a sample format. */
-  static JsonNode chooseAudio(List<JsonNode> streams) {
+  private static JsonNode chooseAudio(List<JsonNode> streams) {
     JsonNode choice = MissingNode.getInstance();
     for (JsonNode stream : streams) {
       if (stream.has("sample_fmt") && stream.path("channels").asInt() > 0) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EditListCheckTest {
@@ -33,6 +34,7 @@ class EditListCheckTest {
     "-bf 0," + SLOW_MOTION + ",changes the playback speed",
     "-bf 0,500 1000 0,changes the playback speed",
     "-bf 0,500 1000 100;500 -1 100;200 1500 100,leaves a gap",
+    "-bf 0,500 1000 100;40 -1 100,leaves a gap",
     HEVC + "1," + CUT + ",open GOPs",
     "-bf 3 -x264-params open-gop=1," + CUT + ",open GOPs",
     FRAGMENTED + ",0 500 100,trims a fragmented file",
@@ -51,8 +53,25 @@ class EditListCheckTest {
   }
 
   @Test
-  void refusesARecordingAtAUrlBeforeItsFirstChunk() throws IOException {
-    Path file = createFile("-bf 0", SLOW_MOTION);
+  void requestsNoFragmentOfAnUneditedRecording() throws IOException {
+    Path file =
+        TestVideos.createVideo(
+            directory.resolve("fragments.mp4"),
+            "-f lavfi -i testsrc=s=320x180:d=1 -c:v mjpeg -q:v 1 -vf noise=alls=100 -g 1 "
+                + "-movflags frag_keyframe+empty_moov");
+    try (TestFileServer server = new TestFileServer(directory)) {
+      Input input = new CameraInput(server.getUrl(file), null, false).resolveInput();
+
+      assertThat(EditListCheck.findError(input)).isNull();
+      assertThat(server.getRequestCount()).isEqualTo(1);
+    }
+  }
+
+  /** The second file's moov box follows an mdat box that is too large to be downloaded. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-bf 0", "-b:v 8M -minrate 8M -maxrate 8M -bufsize 1M -nal-hrd cbr"})
+  void refusesARecordingAtAUrlBeforeItsFirstChunk(String options) throws IOException {
+    Path file = createFile(options, SLOW_MOTION);
     try (TestFileServer server = new TestFileServer(directory);
         Camera camera =
             FfmpegCamera.open(

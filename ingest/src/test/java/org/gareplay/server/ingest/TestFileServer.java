@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves a directory with byte ranges. The path {@code /moved/NAME} redirects to the file NAME. */
 final class TestFileServer implements AutoCloseable {
   private final Path directory;
   private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final AtomicInteger requestCount = new AtomicInteger();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -37,6 +39,10 @@ final class TestFileServer implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + directory.relativize(file);
   }
 
+  int getRequestCount() {
+    return requestCount.get();
+  }
+
   @Override
   public void close() {
     server.stop(0);
@@ -44,6 +50,7 @@ final class TestFileServer implements AutoCloseable {
   }
 
   private void sendFile(HttpExchange exchange) throws IOException {
+    requestCount.incrementAndGet();
     try (exchange) {
       Path file = directory.resolve(exchange.getRequestURI().getPath().substring(1));
       if (!Files.isRegularFile(file)) {

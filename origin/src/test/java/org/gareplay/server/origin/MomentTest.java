@@ -28,6 +28,8 @@ import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cameras whose segments hold their true capture times. Virtual time is also wall-clock time. */
 class MomentTest {
@@ -107,9 +109,10 @@ class MomentTest {
     assertThat(clip.moment().omittedStreams()).containsExactly("absent");
   }
 
-  @Test
-  void shouldKeepTheVideoOfAnEncoderThatStallsAcrossTheOutPoint() {
-    timingStated = true;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepTheVideoOfAnEncoderThatStallsAcrossTheOutPoint(boolean stated) {
+    timingStated = stated;
     addCamera("main", 200, startMs -> startMs >= 10_000 ? Math.max(0, 10_700 - startMs) : 0);
     cluster.advanceMs(7000);
 
