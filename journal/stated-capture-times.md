@@ -21,7 +21,7 @@ The origin adds one wherever a segment's predecessor is not the camera's previou
 A lasting rise of the delay is the one thing that the publisher cannot know: the path may be longer, or the source's clock may have paused. After two periods of 1.25 s with the same lag, it takes the new offset and retracts those periods.
 A lag that keeps growing is this host's overload, and keeps the timestamps.
 
-The first pictures of a connection arrive late, so the origin takes the lowest offset within 5 s. Its only other rule reads a rise of over 100 ms as a pause, for video of earlier releases.
+The first pictures of a connection arrive late, so the origin takes the lowest offset within 5 s. Its only other rule reads a rise of over 100 ms as a pause, for video of earlier releases, and withdraws that pause if the offset returns within 5 s.
 
 ## Measured
 

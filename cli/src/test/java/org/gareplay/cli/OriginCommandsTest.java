@@ -9,6 +9,7 @@ import org.gareplay.cli.TestDeployment.Result;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.origin.entry.SavedSegment;
 import org.gareplay.server.originserver.OriginServer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -69,12 +70,19 @@ class OriginCommandsTest {
           .contains("1:0 & \\\"more\\\"");
       assertThat(deployment.runCommand("stream", "rename", "short", "Behind the goal").output())
           .contains("\"title\":\"Behind the goal\"");
+      // The title's clock starts with the first picture of "live". The in point is 50 ms into a
+      // segment.
+      long inSeconds =
+          Math.round(
+              (readCaptureStartMs(server, "short", 1) + 50 - readCaptureStartMs(server, "live", 0))
+                  / 1000.0);
       assertThat(
               deployment
                   .runCommand("clip", "cut", "--stream=short", "--in-ms=250", "--out-ms=900")
                   .output())
-          .contains("\"duration_ms\":650")
-          .containsPattern("Behind the goal at \\d+:\\d\\d");
+          .contains(
+              "\"duration_ms\":650",
+              "\"title\":\"Behind the goal at %d:%02d\"".formatted(inSeconds / 60, inSeconds % 60));
       assertThat(deployment.runCommand("clip", "rename", "goal", "2:0").output())
           .contains("\"title\":\"2:0\"");
       assertThat(deployment.runCommand("clip", "pin", "goal").output())
@@ -127,5 +135,19 @@ class OriginCommandsTest {
     Result result = deployment.runCommand(command.split(" ", -1));
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.error()).hasLineCount(1).contains(expectedError);
+  }
+
+  private static long readCaptureStartMs(OriginServer server, String stream, int segmentIndex)
+      throws Exception {
+    SavedSegment segment =
+        server
+            .getReplica()
+            .queryMatch(
+                match ->
+                    match.readDescription(
+                        new SegmentId(
+                            match.getStream(stream).streamId(),
+                            match.getIndexByName(stream).getNumber(segmentIndex))));
+    return segment.capturedAtMs() - segment.timing().delayMs() - segment.durationMs();
   }
 }

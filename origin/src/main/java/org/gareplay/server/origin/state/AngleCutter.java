@@ -44,7 +44,7 @@ public final class AngleCutter {
   /** Returns whether saved video with final capture times reaches the match time {@code outMs}. */
   public boolean hasReached(long outMs) {
     int lastIndex = index.getCount() - 1;
-    if (lastIndex < 0) {
+    if (lastIndex < 0 || index.hasUnconfirmedPause(outMs - FRAME_MS)) {
       return false;
     }
     Run run = index.findRun(lastIndex);

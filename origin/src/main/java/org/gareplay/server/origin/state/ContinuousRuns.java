@@ -29,6 +29,11 @@ final class ContinuousRuns {
     discontinuities.put(mergedStartMs, mergedEndMs);
   }
 
+  /** Removes the empty discontinuity at {@code positionMs}, unless another has absorbed it. */
+  void removeDiscontinuity(long positionMs) {
+    discontinuities.remove(positionMs, positionMs);
+  }
+
   /** Returns the run of the picture that ends at {@code positionMs}, or null if it has none. */
   @Nullable Run findRun(long positionMs) {
     Map.Entry<Long, Long> previous = discontinuities.lowerEntry(positionMs);

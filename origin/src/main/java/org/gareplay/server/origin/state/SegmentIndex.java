@@ -21,6 +21,12 @@ public final class SegmentIndex {
   /** A smaller rise of the offset may be the jitter of a publisher that states no delay. */
   private static final int MAX_OFFSET_RISE_MS = 100;
 
+  /** An offset that returns within this much video has shown a stall of the encoder. */
+  private static final int MAX_RECOVERY_MS = 5000;
+
+  /** A moment waits for so much video after a rise of the offset. */
+  private static final int PAUSE_CONFIRMATION_MS = 1000;
+
   private int[] numbers = new int[4];
   private int[] logIndexes = new int[4];
   private long[] tokens = new long[4];
@@ -38,6 +44,10 @@ public final class SegmentIndex {
   private int[] pictureDelaysMs = new int[4];
 
   private final ContinuousRuns runs = new ContinuousRuns();
+
+  /** The recent segments before which only a rise of the offset suggests a pause. */
+  private final Deque<Integer> inferredPauseIndexes = new ArrayDeque<>(0);
+
   private final BitSet keyFrames = new BitSet();
   private final NavigableMap<Integer, StreamFormat> formatsByFirstIndex = new TreeMap<>();
   private final Deque<Timeline.Gap> gaps = new ArrayDeque<>(0);
@@ -86,16 +96,46 @@ public final class SegmentIndex {
   private void addDiscontinuities(int index, SavedSegment segment) {
     long startMs = getStartMs(index);
     Discontinuity stated = segment.timing().discontinuity();
-    if (latest != null
-        && (latest.timeEstimated() != segment.timeEstimated()
-            || (stated == null
-                && getOffsetMs(index) - getOffsetMs(index - 1) > MAX_OFFSET_RISE_MS))) {
+    if (latest != null && latest.timeEstimated() != segment.timeEstimated()) {
+      inferredPauseIndexes.clear();
       runs.addDiscontinuity(startMs, startMs);
+    } else if (stated != null) {
+      inferredPauseIndexes.clear();
+    } else if (latest != null) {
+      inferPauses(index);
     }
     if (stated != null) {
       runs.addDiscontinuity(
           startMs + stated.startMs(), startMs + Math.min(stated.endMs(), segment.durationMs()));
     }
+  }
+
+  /** A pause raises all later offsets, whereas a stalled encoder catches up. */
+  private void inferPauses(int index) {
+    long startMs = getStartMs(index);
+    inferredPauseIndexes.removeIf(pauseIndex -> startMs - getStartMs(pauseIndex) > MAX_RECOVERY_MS);
+    while (!inferredPauseIndexes.isEmpty()
+        && !hasOffsetRisen(inferredPauseIndexes.getLast() - 1, index)) {
+      runs.removeDiscontinuity(getStartMs(inferredPauseIndexes.removeLast()));
+    }
+    ContinuousRuns.Run run = findRun(index - 1);
+    if (hasOffsetRisen(index - 1, index) && run != null && run.endMs() > startMs) {
+      inferredPauseIndexes.addLast(index);
+      runs.addDiscontinuity(startMs, startMs);
+    }
+  }
+
+  private boolean hasOffsetRisen(int fromIndex, int toIndex) {
+    return getOffsetMs(toIndex) - getOffsetMs(fromIndex) > MAX_OFFSET_RISE_MS;
+  }
+
+  /** Returns whether the next segments may withdraw a pause before the match time {@code atMs}. */
+  boolean hasUnconfirmedPause(long atMs) {
+    return inferredPauseIndexes.stream()
+        .anyMatch(
+            index ->
+                getStartMs(count) - getStartMs(index) < PAUSE_CONFIRMATION_MS
+                    && getStartMs(index) + getOffsetMs(index - 1) < atMs);
   }
 
   /** Returns the run of the segment's last picture, or null if that lies in a discontinuity. */
