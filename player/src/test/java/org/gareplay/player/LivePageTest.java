@@ -141,6 +141,10 @@ class LivePageTest extends PageFixture {
     assertThat(page.locator("#notice")).hasText("The venue has stopped all cameras.");
     assertThat(page.locator("#mode")).isHidden();
     waitForVideo("video.videoWidth === 0");
+
+    client.publishStreams(
+        2000, client.createEntry(ScriptedClient.GOAL_STREAM_ID, ScriptedClient.GOAL_STREAM, true));
+    assertThat(page.locator("#notice")).hasText("The venue has stopped this camera.");
   }
 
   @Test

@@ -255,6 +255,22 @@ class LatePlaybackTest {
   }
 
   @Test
+  void shouldCountEachOutcomeOnceBesideAWait() {
+    phone.towerConnected = false;
+    network.streamSegments(10);
+    phone.towerConnected = true;
+    network.streamSegments(10);
+    network.runFor(32 * SECOND_US);
+    phone.subscribeStream(null);
+
+    Viewing total = sumViewingAfterLateReports();
+    int skippedCount = Collections.frequency(phone.listOutcomes(), Outcome.SKIPPED);
+    assertThat(total.sumWatchedMs())
+        .isEqualTo((phone.listOutcomes().size() - skippedCount) * SEGMENT_US / 1000);
+    assertThat(total.skippedMs() - skippedCount * SEGMENT_US / 1000).isBetween(31_500L, 32_500L);
+  }
+
+  @Test
   @ExpectedToFail("Only the edge measures waits, between statuses at most 15 s apart.")
   void shouldCountTheWaitOfAPhoneWithoutATowerLink() {
     phone.uplinkFilter = message -> new UplinkMessage.Ping(phone.getLocalUs());
@@ -293,7 +309,7 @@ class LatePlaybackTest {
     network.edges.forEach(edge -> samples.add(edge.node.takeAudience(network.getNowUs())));
   }
 
-  private void assertEachOutcomeCountedOnce() {
+  private Viewing sumViewingAfterLateReports() {
     for (int second = 0; second < 30; second++) {
       network.runFor(SECOND_US);
     }
@@ -313,6 +329,11 @@ class LatePlaybackTest {
         }
       }
     }
+    return total;
+  }
+
+  private void assertEachOutcomeCountedOnce() {
+    Viewing total = sumViewingAfterLateReports();
     List<Outcome> outcomes = phone.listOutcomes();
     assertThat(total.sumSubscribedMs()).isEqualTo(outcomes.size() * SEGMENT_US / 1000);
     assertThat(total.skippedMs())
