@@ -100,7 +100,6 @@ public final class AudienceCounter {
     private final long[] reportTimesUs = new long[REMEMBERED_REPORT_COUNT];
     private long reportCount;
     final WaitCounter waits = new WaitCounter();
-    final SendTimeEstimator sendTimes = new SendTimeEstimator();
     long presentUntilMs;
 
     /** The counted reports that the phone may repeat elsewhere, until its next status tells. */
@@ -208,7 +207,6 @@ public final class AudienceCounter {
     long nowMs = nowUs / 1000;
     Reporter reporter = reportersByPhoneId.computeIfAbsent(phoneId, id -> new Reporter());
     settleReports(nowUs, reporter, reportedAtUs, report.earlierUnconfirmed());
-    long sentAtMs = reporter.sendTimes.estimateSendTimeMs(nowMs, reportedAtUs / 1000);
     CameraOutages awaited = reporter.waits.findCamera(nowMs);
     Camera watched = camerasByStreamId.get(report.streamId());
     long waitMs = reporter.waits.takeWaitMs(nowMs, watched == null ? null : watched.outages);
@@ -219,7 +217,7 @@ public final class AudienceCounter {
         reporter.addRecentReport(
             new SentReport(deriveReportId(phoneId, reportedAtUs), reportedAtUs, nowUs));
         addViewing(
-            sentAtMs,
+            nowMs,
             reporter,
             getCameraName(report),
             block,
@@ -231,7 +229,7 @@ public final class AudienceCounter {
         && waitMs > 0
         && (!report.hasOutcomes() || report.playedStreamId() == awaited.getEntry().streamId())) {
       addViewing(
-          sentAtMs,
+          nowMs,
           reporter,
           registerCamera(awaited.getEntry()),
           block,
@@ -247,15 +245,14 @@ public final class AudienceCounter {
             + (camera.isStalled(nowMs) ? directory.playoutDelayMs() : 0);
   }
 
-  private void addViewing(
-      long sentAtMs, Reporter reporter, String camera, int block, Viewing added) {
+  private void addViewing(long nowMs, Reporter reporter, String camera, int block, Viewing added) {
     viewing
         .computeIfAbsent(camera, key -> new HashMap<>())
         .merge(block, added, Viewing::addViewing);
     if (added.sumSubscribedMs() > 0) {
       reporter.presentUntilMs =
           presence.addReport(
-              sentAtMs, reporter.presentUntilMs, camera, block, added.sumSubscribedMs());
+              nowMs, reporter.presentUntilMs, camera, block, added.sumSubscribedMs());
     }
   }
 

@@ -238,37 +238,27 @@ class AudienceCounterTest {
 
   @Test
   void shouldCountTheTimeOfAWaitOnceIfThePhoneThenPlaysTheCamerasBacklog() {
-    addReportAt(0, 0, 0);
+    addReportAt(0, 0);
     for (long timeMs = 0; timeMs <= 18_000; timeMs += Timeline.INTERVAL_MS) {
       addRecord(new Timeline(NOW_US / 1000 + timeMs, 2000, List.of()));
       if (timeMs == 10_000) {
-        addReportAt(10, 10, 1);
+        addReportAt(10, 1);
       }
     }
-    addReportAt(20, 20, 9);
-    addReportAt(30, 30, 5);
+    addReportAt(20, 9);
+    addReportAt(30, 5);
 
     Viewing viewing = counter.takeSample(NOW_US, 0).viewing().get("main").get(0);
     assertThat(viewing.skippedMs()).isEqualTo(16_000);
     assertThat(viewing.sumSubscribedMs()).isBetween(30_000L, 34_000L);
   }
 
-  @Test
-  void shouldDateThePresenceOfDelayedStatusesByThePhonesClock() {
-    addReportAt(0, 0, 0);
-    addReportAt(60, 10, 5);
-    addReportAt(60, 20, 5);
-
-    assertThat(counter.takeSample(NOW_US, 0).presence())
-        .containsOnlyKeys(NOW_US / 1000, NOW_US / 1000 + 10_000);
-  }
-
-  private void addReportAt(int receivedAtS, int sentAtS, int fullCount) {
+  private void addReportAt(int timeS, int fullCount) {
     counter.addReport(
-        NOW_US + receivedAtS * SECOND_US,
+        NOW_US + timeS * SECOND_US,
         7,
         0,
-        sentAtS * SECOND_US,
+        timeS * SECOND_US,
         new PlaybackReport(1, List.of(fullCount), 0));
   }
 
