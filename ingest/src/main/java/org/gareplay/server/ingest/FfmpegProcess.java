@@ -174,7 +174,8 @@ final class FfmpegProcess implements AutoCloseable {
       currentLimit.checkLimit(input.name());
     }
     if (hostFailed) {
-      throw new ProcessFailedException(input.name(), "the host lacks memory or another resource");
+      throw new ProcessFailedException(
+          input.name(), "the host lacks memory or another resource", /* resourceError= */ true);
     }
     int exitCode = process.exitValue();
     boolean signalled =

@@ -66,7 +66,9 @@ public final class FanFeed {
     transcoder = RecordingTranscoder.startLive(replica, name, id);
     camera = transcoder.getCamera();
     input = new FeedInput(camera, writer);
-    saver = new FeedSaver(replica, name, this::isApproved, this::onChunkTranscoded);
+    saver =
+        new FeedSaver(
+            replica, name, host.getRecoveryFailures(), this::isApproved, this::onChunkTranscoded);
     thread = new Thread(this::runFeed, name);
     thread.setDaemon(true);
   }
@@ -177,13 +179,16 @@ public final class FanFeed {
   }
 
   /** Stops transcoding, and leaves the feed open with its pieces, for another transcoder. */
-  void abandonRecordings() {
+  public void abandonRecordings() {
     release();
     cancelTranscoding();
   }
 
   /** Discards the video that is not transcoded yet. */
   void cancelTranscoding() {
+    if (released) {
+      saver.markAbandoned();
+    }
     saver.cancelRecovery();
     camera.close();
   }

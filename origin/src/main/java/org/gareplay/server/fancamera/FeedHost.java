@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.gareplay.server.api.RateLimiter;
 import org.gareplay.server.ingest.SandboxPolicy;
 import org.gareplay.server.origin.entry.Clip;
@@ -50,6 +51,7 @@ final class FeedHost implements AutoCloseable {
   private final OriginReplica replica;
   private final int replicaId;
   private final ReplicaMonitor monitor;
+  private final RecoveryFailures recoveryFailures;
 
   /** The latest recording of each feed. */
   private final Map<String, FanFeed> feeds = new ConcurrentHashMap<>();
@@ -74,6 +76,8 @@ final class FeedHost implements AutoCloseable {
     this.monitor = monitor;
     this.replica = replica;
     replicaId = replica.getOptions().replicaId();
+    recoveryFailures =
+        new RecoveryFailures(replicaId, replica.getOptions().venue().origins().size());
     recoveredSpools = new CopyOnWriteArrayList<>(FeedSpool.listDirectories(replica.getOptions()));
     watchdog.scheduleWithFixedDelay(this::sampleReplicas, 0, 1, TimeUnit.SECONDS);
     watchdog.scheduleWithFixedDelay(this::checkFeeds, 1, 1, TimeUnit.SECONDS);
@@ -252,6 +256,10 @@ final class FeedHost implements AutoCloseable {
     return isHostedHere(name, List.of(clip)) && clip.isOpen();
   }
 
+  RecoveryFailures getRecoveryFailures() {
+    return recoveryFailures;
+  }
+
   /** Returns whether a transcoder of this replica has the recording. */
   boolean isTranscoding(long recordingId) {
     return recordings.stream()
@@ -334,6 +342,8 @@ final class FeedHost implements AutoCloseable {
       boolean available = isAvailable();
       started.forEach(feed -> feed.abortIfTimedOut(available));
       List<Clip> openClips = listOpenClips();
+      recoveryFailures.addSample(
+          openClips.stream().collect(Collectors.toMap(Clip::name, clip -> clip.feed().hostId())));
       started.stream()
           .filter(feed -> !isHostedHere(feed.getName(), openClips))
           .forEach(FanFeed::release);

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.api.RecordingReader;
 import org.gareplay.server.ingest.InvalidVideoException;
+import org.gareplay.server.ingest.ProcessFailedException;
 import org.gareplay.server.ingest.UploadCamera;
 import org.gareplay.server.message.CaptureContext;
 import org.gareplay.server.origin.entry.Command;
@@ -38,21 +39,25 @@ final class FeedSaver {
 
   private final OriginReplica replica;
   private final String name;
+  private final RecoveryFailures failures;
   private final BooleanSupplier approved;
   private final Consumer<CaptureChunk> chunkListener;
   private volatile @Nullable UploadCamera recoveryCamera;
   private volatile @Nullable FeedSpool currentSpool;
   private volatile boolean cancelled;
+  private volatile boolean abandoned;
   private volatile boolean replicaStopping;
   private volatile boolean behind;
 
   FeedSaver(
       OriginReplica replica,
       String name,
+      RecoveryFailures failures,
       BooleanSupplier approved,
       Consumer<CaptureChunk> chunkListener) {
     this.replica = replica;
     this.name = name;
+    this.failures = failures;
     this.approved = approved;
     this.chunkListener = chunkListener;
   }
@@ -81,6 +86,11 @@ final class FeedSaver {
     if (camera != null) {
       camera.close();
     }
+  }
+
+  /** Leaves the unsaved video to another transcoder. Must precede the kill of this one. */
+  void markAbandoned() {
+    abandoned = true;
   }
 
   /** Ends each wait for the origin. Unsaved video stays in the spool. */
@@ -190,10 +200,13 @@ final class FeedSaver {
       if (publishChunks(source, cancelled ? null : readChunk(source), false, () -> false)) {
         IOException failure = source.getFailure();
         if (failure != null && !(failure instanceof InvalidVideoException)) {
-          if (lastAttempt) {
+          if (!lastAttempt) {
+            return false;
+          }
+          if (!(failure instanceof ProcessFailedException process && process.isResourceError())
+              || !failures.addFailure(name, recording.id())) {
             throw failure;
           }
-          return false;
         }
         finishRecording(source, truncated || failure != null);
       }
@@ -225,13 +238,17 @@ final class FeedSaver {
         behind = ageMs > 0;
         CaptureContext context = captures.estimateContext(chunk);
         // The next host transcodes the interrupted segment whole.
-        if (!replicaStopping) {
+        if (!replicaStopping && !abandoned) {
           boolean endOfFeed = chunk.getDurationMs() == 0 && lastRecording.getAsBoolean();
           spool.addChunk(chunk, source.getSegmentToken(), context, endOfFeed, ageMs);
         }
         chunk = chunk.isEndOfSegment() && !approved.getAsBoolean() ? null : readChunk(source);
       }
       behind = true;
+      if (abandoned && !replicaStopping) {
+        spool.markObsolete();
+        return false;
+      }
       return spool.awaitSaved(() -> replicaStopping) && !cancelled;
     }
   }

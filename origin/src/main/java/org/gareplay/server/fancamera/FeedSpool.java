@@ -67,7 +67,8 @@ final class FeedSpool implements AutoCloseable {
 
   static FeedSpool create(OriginReplica replica, String name) throws IOException {
     Path parent = Files.createDirectories(getParent(replica.getOptions()));
-    return new FeedSpool(replica, Files.createTempDirectory(parent, name + "."), publisher -> {});
+    return new FeedSpool(
+        replica, Files.createTempDirectory(parent, name + "."), Publisher::setFailingOnFullDisk);
   }
 
   /**
@@ -140,6 +141,11 @@ final class FeedSpool implements AutoCloseable {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
     return drained;
+  }
+
+  /** Makes {@link #close} delete the unsent video, which the recording's pieces still hold. */
+  void markObsolete() {
+    obsolete = true;
   }
 
   /** Moves the withheld segments into the log. Returns false if any remains only in the spool. */

@@ -187,6 +187,20 @@ class FeedLossTest {
   }
 
   @Test
+  void shouldNotSaveTheSegmentThatAnAbandonmentInterrupts() throws Exception {
+    sendPiece(0, VIDEO.length);
+    waitUntil(() -> measureSavedMs(0) >= 4000);
+    Path spools = origins.getDataDirectory(0).resolve("gareplay-feeds");
+
+    Objects.requireNonNull(origins.servers[0].getFeeds().findFeed(name)).abandonRecordings();
+
+    waitUntil(() -> Directories.listEntries(spools).isEmpty());
+    assertThat(measureSavedMs(0) % Clip.Feed.FORMAT.segmentMs()).isZero();
+    assertThat(endFeed(1).statusCode()).isEqualTo(200);
+    assertThat(measureSavedMs(1)).isEqualTo(DURATION_MS);
+  }
+
+  @Test
   void shouldRefuseAPieceWithoutAnOffset() throws Exception {
     HttpResponse<byte[]> response =
         origins.sendRequest(1, fan, "POST feeds/" + name + "/data", VIDEO);

@@ -1,6 +1,7 @@
 package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
 import java.util.ArrayList;
@@ -201,6 +202,16 @@ class SpooledVideoTest extends ShortSegmentFixture {
 
     assertThat(cluster.acknowledged).hasSameSizeAs(cluster.capturedHashes);
     assertThat(cluster.edge.directory).isEqualTo(directory);
+  }
+
+  @Test
+  void shouldFailInsteadOfDiscardingIfTheCallerCanRepeatTheVideo() {
+    cluster.publisher.setFailingOnFullDisk();
+    cluster.advanceMs(1000);
+    cluster.nodes.get(PUBLISHER).disk.setFreeBytes(1 << 19);
+
+    assertThatThrownBy(() -> cluster.advanceMs(1000)).hasMessageContaining("disk is full");
+    assertThat(cluster.refusals).isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.gareplay.server.publisher;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
@@ -90,6 +92,7 @@ public final class Publisher {
   private @Nullable CaptureContext captureContext;
   private boolean drainOnly;
   private boolean forgetting;
+  private boolean failingOnFullDisk;
   private boolean diskFull;
   private boolean standby;
   private boolean atSegmentStart = true;
@@ -176,6 +179,14 @@ public final class Publisher {
     drainOnly = true;
   }
 
+  /**
+   * Makes {@link #addChunk} throw {@link UncheckedIOException} instead of discarding video on a
+   * full disk, for a caller that can repeat the interrupted segment whole.
+   */
+  public void setFailingOnFullDisk() {
+    failingOnFullDisk = true;
+  }
+
   /** Makes the report of an empty spool clear the counts of all streams at its location. */
   public void setForgetting(boolean forgetting) {
     this.forgetting = forgetting;
@@ -230,6 +241,9 @@ public final class Publisher {
             : MatchClock.UNKNOWN;
     boolean alreadyReported = overflowing && !atSegmentStart;
     diskFull = !spool.hasSpaceFor(chunk);
+    if (diskFull && failingOnFullDisk) {
+      throw new UncheckedIOException(new IOException("the spool's disk is full"));
+    }
     overflowing = diskFull || (overflowing && !(atSegmentStart && chunk.keyFrame()));
     atSegmentStart = chunk.isEndOfSegment();
     discardedMs += overflowing ? chunk.getDurationMs() : 0;
