@@ -20,7 +20,7 @@ Stalls of 1 to 3 s did the same with one edge.
 | Stalls and a dip; 10 | 11 | 2 | 8 |
 
 **Cost.** Each edge sends its peers ten small messages a second, through the origin. For 3 s after an edge fails, a block that had filled the sector's permits gets no new downloader.
-A cut head holds its permit for 6 s instead of 1. An edge of a869f147 drops the new message and sends none, so its peers treat it as silent.
+A cut head holds its permit for 6 s instead of 1, [except against other heads](bug-cut-heads-hold-permits.md). An edge of a869f147 drops the new message and sends none, so its peers treat it as silent.
 
 **Left.** Two edges that serve parts of one block for over 3 s without reaching each other each use its share. Phones leave an edge that has lost the origin, which ends such a split.
 

@@ -26,6 +26,9 @@ public final class DownloaderBudget {
   /** A longer round trip is a queue, which the next download may not meet. */
   private static final long MAX_CREDIT_US = 400_000;
 
+  /** For this long after a link has returned from a long stall, silent links count as stalled. */
+  private static final long LONG_STALL_RETENTION_US = 10_000_000;
+
   /** The reasons to download, from the one that may fill the most permits. */
   public enum Priority {
     /**
@@ -71,8 +74,14 @@ public final class DownloaderBudget {
     /** For a silent phone, when it must have answered if it is alive and the tower works. */
     long answerDueUs = Times.FOREVER_US;
 
+    /** For a silent phone, when its last message arrived. */
+    long heardAtUs = Times.FOREVER_US;
+
     /** For a silent phone, whether it is known to run, so that only its link can have failed. */
     BooleanSupplier isRunning = () -> false;
+
+    /** Whether its silent holder is assumed to be cut off, so that a head may use the permit. */
+    boolean assumedCut;
 
     /** Whether it was the permit of a head that has failed. */
     boolean failed;
@@ -101,6 +110,9 @@ public final class DownloaderBudget {
   /** The edge time of the newest message that any phone confirmed within a stall's duration. */
   private long responsiveAtUs = Times.NEVER_US;
 
+  /** When a silent phone last answered after more than {@link FailoverBudget#LIMIT_US}. */
+  private long longStallEndedAtUs = Times.NEVER_US;
+
   /** Sets the limit, and the part of it that no other edge may be using or about to need. */
   public void setLimits(double limit, double settledLimit) {
     this.limit = limit;
@@ -117,6 +129,7 @@ public final class DownloaderBudget {
   /** Returns the phones that the carrier may count because of this edge's video. */
   public Set<Integer> getPhoneIds() {
     Set<Integer> phoneIds = new HashSet<>(permitsByPhoneId.keySet());
+    phoneIds.removeIf(phoneId -> getPermit(phoneId).assumedCut);
     phoneIds.addAll(transferExpiryTimesUs.keySet());
     return phoneIds;
   }
@@ -133,9 +146,23 @@ public final class DownloaderBudget {
         .removeIf(
             permit ->
                 permit.expiresAtUs <= nowUs
-                    || (permit.answerDueUs <= nowUs
-                        && responsiveAtUs >= permit.endedAtUs
-                        && !permit.isRunning.getAsBoolean()));
+                    || (isAnswerOverdue(nowUs, permit) && !permit.isRunning.getAsBoolean()));
+    // A cut and a long stall look the same until the link returns, so recent returns decide.
+    boolean cutAssumed = longStallEndedAtUs < nowUs - LONG_STALL_RETENTION_US;
+    for (Permit permit : permitsByPhoneId.values()) {
+      permit.assumedCut = cutAssumed && isAnswerOverdue(nowUs, permit);
+    }
+  }
+
+  private boolean isAnswerOverdue(long nowUs, Permit permit) {
+    return permit.answerDueUs <= nowUs && responsiveAtUs >= permit.endedAtUs;
+  }
+
+  /** Returns how many permits count against a download at {@code priority}. */
+  private long countPermits(Priority priority) {
+    return priority.compareTo(Priority.RELAY) < 0
+        ? permitsByPhoneId.values().stream().filter(permit -> !permit.assumedCut).count()
+        : permitsByPhoneId.size();
   }
 
   public boolean holdsPermit(int phoneId) {
@@ -160,7 +187,7 @@ public final class DownloaderBudget {
     boolean held = holdsPermit(phoneId);
     // A relay keeps its permit. A direct download pauses while the permits in use exceed its limit.
     return (held && priority.compareTo(Priority.RELAY) <= 0)
-        || ((permitsByPhoneId.size() + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount)
+        || ((countPermits(priority) + (held ? 0 : 1) <= getPermitLimit(priority, awaitedCount)
                 || (priority == Priority.OVERDUE && canBorrow(held)))
             && fitsSectorLimit(phoneId, priority));
   }
@@ -182,7 +209,7 @@ public final class DownloaderBudget {
   private boolean fitsSectorLimit(int phoneId, Priority priority) {
     long peerCount = peerPhoneIds.stream().filter(peerId -> !holdsPermit(peerId)).count();
     boolean counted = holdsPermit(phoneId) || peerPhoneIds.contains(phoneId);
-    long count = permitsByPhoneId.size() + peerCount + (counted ? 0 : 1);
+    long count = countPermits(priority) + peerCount + (counted ? 0 : 1);
     return priority.compareTo(Priority.RELAY) < 0
         ? counted || count <= sectorLimit
         : count <= sectorLimit * (1 - RESERVED_SHARE / 2);
@@ -211,6 +238,7 @@ public final class DownloaderBudget {
   private double getReplacementLimit(double reservedShare) {
     long abandonedCount =
         permitsByPhoneId.values().stream()
+            .filter(permit -> !permit.assumedCut)
             .filter(permit -> permit.failed || permit.answerDueUs != Times.FOREVER_US)
             .count();
     return abandonedCount == 0
@@ -307,13 +335,17 @@ public final class DownloaderBudget {
    * Shortens the wait for the ended download of a silent phone. If other phones answer, and this
    * one does not although a stall would be over, it has stopped and receives nothing.
    *
+   * @param heardAtUs when its last message arrived
    * @param queueUs how long its messages may wait in the tower
    * @param isRunning whether it is known to run. Its link may then be in a longer stall, which
-   *     delivers its video later, so the wait stays as long as for any download.
+   *     delivers its video later, so the wait stays as long as for any download. Heads may use its
+   *     permit meanwhile, unless a long stall has ended within {@link #LONG_STALL_RETENTION_US}.
    */
-  public void abandonDownload(long nowUs, int phoneId, long queueUs, BooleanSupplier isRunning) {
+  public void abandonDownload(
+      long nowUs, int phoneId, long heardAtUs, long queueUs, BooleanSupplier isRunning) {
     Permit permit = getPermit(phoneId);
     permit.answerDueUs = nowUs + WINDOW_US + queueUs;
+    permit.heardAtUs = heardAtUs;
     permit.isRunning = isRunning;
   }
 
@@ -348,11 +380,16 @@ public final class DownloaderBudget {
     if (permit == null || permit.endedAtUs == Times.FOREVER_US) {
       return false;
     }
+    if (permit.heardAtUs < nowUs - FailoverBudget.LIMIT_US) {
+      longStallEndedAtUs = nowUs;
+    }
     boolean pending = confirmedAtUs < permit.endedAtUs;
     permit.endedAtUs = pending ? permit.endedAtUs : Times.FOREVER_US;
     // The confirmation's way here and the next download's way out fall within the window.
     permit.expiresAtUs = nowUs + WINDOW_US + (pending ? TRANSFER_TIMEOUT_US : -minRoundTripUs);
     permit.answerDueUs = Times.FOREVER_US;
+    permit.heardAtUs = Times.FOREVER_US;
+    permit.assumedCut = false;
     return pending;
   }
 }

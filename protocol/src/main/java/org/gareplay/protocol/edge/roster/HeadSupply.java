@@ -45,6 +45,7 @@ final class HeadSupply {
       downloaders.abandonDownload(
           nowUs,
           term.getPhoneId(),
+          term.head.session.getHeardAtUs(),
           roundTrip.getTimeoutUs() - roundTrip.getMinimumUs(),
           term.candidate::hasOutlivedLink);
     }

@@ -55,7 +55,7 @@ class DownloaderBudgetTest {
   void shouldReleasePermitOfSilentHeadOnlyAfterPromptRoundTrip() {
     long nowUs = ENDED_AT_US + 2 * SECOND_US;
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> false);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, ENDED_AT_US, QUEUE_US, () -> false);
     budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - 1);
     budget.recordContact(nowUs, OTHER_ID, ENDED_AT_US);
     assertThat(isPermitFree(nowUs)).isFalse();
@@ -67,7 +67,7 @@ class DownloaderBudgetTest {
   @Test
   void shouldKeepPermitOfHeadThatAnswersAfterStall() {
     budget.endDownload(ENDED_AT_US, HEAD_ID);
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> false);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, ENDED_AT_US, QUEUE_US, () -> false);
     budget.recordContact(ENDED_AT_US + 50_000, OTHER_ID, ENDED_AT_US);
     assertThat(isPermitFree(ENDED_AT_US + SECOND_US)).isFalse();
 
@@ -76,14 +76,35 @@ class DownloaderBudgetTest {
   }
 
   @Test
-  void shouldKeepPermitOfSilentHeadThatStillRuns() {
+  void shouldKeepPermitOfSilentHeadThatStillRunsAfterAnotherLongStall() {
     long nowUs = ENDED_AT_US + 3 * SECOND_US;
-    budget.endDownload(ENDED_AT_US, HEAD_ID);
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> true);
+    int stalledId = 3;
+    budget.beginDownload(stalledId);
+    for (int phoneId : Set.of(HEAD_ID, stalledId)) {
+      budget.endDownload(ENDED_AT_US, phoneId);
+      budget.abandonDownload(ENDED_AT_US, phoneId, ENDED_AT_US, QUEUE_US, () -> true);
+    }
+    budget.recordContact(ENDED_AT_US + 2 * SECOND_US, stalledId, ENDED_AT_US);
     budget.recordContact(nowUs, OTHER_ID, nowUs - 50_000);
 
     assertThat(isPermitFree(nowUs)).isFalse();
+    assertThat(budget.getPhoneIds()).containsExactly(HEAD_ID);
     assertThat(isPermitFree(ENDED_AT_US + 6 * SECOND_US)).isTrue();
+  }
+
+  @Test
+  void shouldAdmitOnlyHeadsInPlaceOfSilentHeadThatStillRuns() {
+    long nowUs = ENDED_AT_US + 3 * SECOND_US;
+    budget.setLimits(1.5, 1.5);
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, ENDED_AT_US, QUEUE_US, () -> true);
+    budget.recordContact(nowUs, OTHER_ID, nowUs - 50_000);
+
+    assertThat(isPermitFree(nowUs)).isTrue();
+    assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.OVERDUE)).isFalse();
+
+    budget.recordContact(nowUs, HEAD_ID, 0);
+    assertThat(isPermitFree(nowUs)).isFalse();
   }
 
   @Test
@@ -164,7 +185,7 @@ class DownloaderBudgetTest {
     budget.setTotalLimit(3);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isFalse();
-    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US, () -> false);
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, ENDED_AT_US, QUEUE_US, () -> false);
     assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isTrue();
     budget.setTotalLimit(2);
     assertThat(budget.canAdmit(OTHER_ID, DownloaderBudget.Priority.HEAD)).isFalse();
