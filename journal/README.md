@@ -34,6 +34,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [The window, the tower's supply and the top-ups](top-ups.md)
 - [The window and the top-ups in a full bowl](window-and-top-ups.md)
 - [The bowl: model against product](bowl-ledger.md)
+- [What the fixes of the tower's permits and the radio's capacity cost](radio-fixes-cost.md)
 
 ## Network coding
 
@@ -108,6 +109,8 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [Uploads are stored first, and transcoded after approval](uploads-stored-first.md)
 - [Track changes in live HLS, RTP and MPEG-PS](live-track-changes.md)
 - [Picture per bit](picture-per-bit.md)
+- [Publishers state capture times and discontinuities](stated-capture-times.md)
+- [Who decides about an upload](upload-decisions.md)
 
 ## Origin and edges
 
@@ -128,6 +131,7 @@ latest figure. [bugs/](bugs/) has one note per bug, named by its symptom. Figure
 - [A crowd on several hosts](crowd-on-several-hosts.md)
 - [100,000 sessions on several hosts](crowd-on-hosts.md)
 - [An overloaded enrolment](enrolment-admission.md)
+- [Collecting files without an entry](blob-collection.md)
 
 ## Access
 

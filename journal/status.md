@@ -1,6 +1,35 @@
 # Status
 
-Each open target, and its latest figure. Radio figures are emulated, with the [shared checksum](long-frames.md), and with the default payload unless stated.
+## Bugs since a869f147
+
+Each bug has a file in [bugs/](bugs/). "Script" is the independent test's reproduction. Most ran once, on the commit of their fix and on a host with a load of 50 to 100, not on the final code.
+
+| Area | Fixed | Tried in vain, or in part | Not reached |
+|---|---|---|---|
+| Uploads | All 14 scripts exit with 0; the page's three faults; four finds of the fixes' test. The leader decides, and the fault campaign covers an upload's life. 300 fans with 1 s videos were all published through a crash and a rolling restart. | A job that ends its JVM can still end two replicas. | Equal sizes under one key; the three eased tests |
+| Fans' cameras | Seven new finds, two of which lost or leaked video. Three finds of the fixes' test. | The two fixes of disk space have only their scripts. | |
+| Cameras, spools, moments | 24 of 25 scripts; eight finds of the fixes' test; a property test at every segment duration | A slate before the first video; the exact count of lost frames. Bad edit lists are refused, not followed. | Moments after a restart of all origins; the known issues' rows on RTSP and SRT |
+| Access and the operator's tools | All scripts; a property test of seat lists; kills at each change of a directory; restores repeat later restrictions; five new finds, and most of the 15 of the fixes' tests | A planned seat of a869f147 with a section and a block; 81c4eb3's ended cameras | Passwords in command lines; `Restart=on-failure` still repeats a file that fails |
+| Phones, pages, the report | All scripts; five new finds and five of the fixes' test; Android's three | P11, P12 and P20 in part | P16 to P19; a wait without a tower link |
+| Servers | The lagging follower, inodes, the edge's memory and report ids, exceptions in planning, scrubbing. An empty follower copied 3 hours of 16 streams in 601 s. | `clip-listings-depose-leader` exits with 0, but three quarters of its requests get 503. | `congested-path-never-recovers`, the enrolment, and two phones with one ticket: they go with the control traffic |
+| The radio | Both collapses of the tower, both stuck states, the checker's verdict. The fix of the collapse first made [cut heads hold their permits](bugs/bug-cut-heads-hold-permits.md); its repair was only simulated. | A camera's backlog: 45 of 950 outcomes freeze, against 405 of 960. Seeds 3100032 and 3100056. | Seeds 3100014, 3100031 and 3100057; the other rows on failover, playout and forged frames; the campaigns of 300 and 250 seeds; every whole bowl |
+
+| Worse than a869f147 | Figure |
+|---|---|
+| [A camera's cut of 3 s](bugs/bug-short-delays-count-as-backlog.md), its own viewers' motion | 0.79 to 0.91, against 0.98 to 1.00 |
+| An edge's pauses of 1 s with two cameras, motion | 0.85 to 0.90, against 0.94 to 0.98 |
+| Tower stalls beside an overloaded radio, motion | 0.79 to 0.82, against 0.84 to 0.85, at 4 to 18 % more tower load |
+| [Random venues](radio-fixes-cost.md) | 3100014: 2.17 against 2.43 Mbit/s. 3100032: motion 0.918 against 0.938, at twice the bitrate |
+| A planned seat of a869f147 with a section and a block | Refused under its full name until its list is issued again |
+| A camera that connects while a live backup plays | Its first 2 to 4 s are discarded, and `publish` exits with 2 |
+| A corrupt recording of a fan's camera | It ends after 98 s instead of 1 s, and not while a replica is down |
+| A silent fan's camera | It ends after 20 s instead of 15, so that the page's outage of 15 s fits. |
+| Scoring | A second reader found two rules slightly looser: a trial that a reappointment cuts short passes on its share so far, and a jump of numbers is accepted after all clients have restarted during an outage. |
+
+Not measured: `benchmarks/run restart` (a pairing ended at its timeout of 130 s, which was too short; on a loaded host, restarts took 18 to 25 s without a baseline), `moment`, `fan-rush`, `crowd`, and `promise-check/run` beyond `slice`.
+The reproductions of earlier rounds were not rerun. Many open rows of the known issues still lack an expected-to-fail test.
+
+The tables below are those of a869f147, with each open target and its latest figure. Radio figures are emulated, with the [shared checksum](long-frames.md), and with the default payload unless stated.
 "Final" is the protocol of 0f14f857. [Benchmarks](../docs/benchmarks.md) has all its figures, and [the comparison](release-comparison.md) those of da272c7e.
 
 ## The main job
@@ -81,7 +110,7 @@ Only the first two rows have run since [the admission of handshakes](enrolment-a
 
 | Area | Done | Open |
 |---|---|---|
-| Lost video and wrong answers | Sound on a busy host, the last captions and splices of MPEG-PS are fixed. 13 of the 15 scripts of the listed bugs exit with 0; the other two have outdated checks, and pass once those are corrected. | Losses that leave a valid recording, an overloaded publisher's SRT sender, and the match report after an edge's crash are [known issues](../docs/known-issues.md). `scripts/test-hwsim` has not run to its end since the long frames. |
+| Lost video and wrong answers | Sound on a busy host, the last captions and splices of MPEG-PS are fixed. 13 of the 15 scripts of the listed bugs exit with 0; the other two have outdated checks, and pass once those are corrected. | Losses that leave a valid recording and an overloaded publisher's SRT sender are [known issues](../docs/known-issues.md). `scripts/test-hwsim` has not run to its end since the long frames. |
 | Promise check | [No wrong byte or lost acknowledged data](promise-check-traced.md). It found late outcomes behind a cached clip and early acknowledgements, both fixed. | `promise-check/run` **fails**. 1,000 phones do not run in real time on 32 vCPUs. The rule `premature-skip` became looser, within the manual's conditions. |
 | Tests | Each limit that was widened since da272c7e has a strict test or [a reason](test-review.md). | Three tests of uploads have longer timeouts or a looser rate limit. The send window's last fix has only a pinned seed. Envelope seeds 294 and 297 are sensitive to timing. `RandomFaultRun` leaves out a cut during a stall. `LivePageTest` failed once on an overloaded host. |
 | Venue features | All were tried on a running cluster. The report of three hours takes 5.2 to 7.2 s. | The first moment took 211 to 344 ms on a loaded host, instead of 200. No container or Android device has run. |

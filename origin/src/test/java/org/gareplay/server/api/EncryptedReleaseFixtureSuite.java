@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,11 +53,7 @@ abstract class EncryptedReleaseFixtureSuite {
   @ValueSource(booleans = {false, true})
   void shouldServeTheStoredMatchFromEveryReplica(boolean restored) throws Exception {
     if (restored) {
-      fixture.restoreBackup(
-          Json.MAPPER
-              .readTree(directory.resolve("backup/backup.json").toFile())
-              .path("segment_count")
-              .asInt());
+      fixture.restoreWholeBackup();
     }
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       for (int id = 0; id < 3; id++) {

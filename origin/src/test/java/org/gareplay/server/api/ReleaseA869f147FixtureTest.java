@@ -102,11 +102,7 @@ class ReleaseA869f147FixtureTest extends EncryptedReleaseFixtureSuite {
       origins.requestAsOperator(0, "DELETE uploads/" + PUBLISHED_UPLOAD);
     }
     Files.move(directory.resolve("origin-0"), directory.resolve("origin-0.until-1"));
-    fixture.restoreBackup(
-        Json.MAPPER
-            .readTree(directory.resolve("backup/backup.json").toFile())
-            .path("segment_count")
-            .asInt());
+    fixture.restoreWholeBackup();
 
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       assertThat(

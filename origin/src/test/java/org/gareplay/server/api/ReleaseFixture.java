@@ -172,6 +172,12 @@ public final class ReleaseFixture {
     return origins.requestAsOperator(id, "GET clips?state=published").findValuesAsText("name");
   }
 
+  /** Like {@link #restoreBackup}, with the segment count that the release recorded. */
+  void restoreWholeBackup() throws IOException {
+    JsonNode summary = Json.MAPPER.readTree(directory.resolve("backup/backup.json").toFile());
+    restoreBackup(summary.path("segment_count").asInt());
+  }
+
   /** Replaces the data directories by the backup. */
   void restoreBackup(int expectedSegmentCount) throws IOException {
     for (int id = 0; id < 3; id++) {
