@@ -14,9 +14,9 @@ import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.JoinLink;
 import org.gareplay.client.VenueProfile;
+import org.gareplay.player.AccessToken;
 import org.gareplay.player.Branding;
 import org.gareplay.player.FanServer;
-import org.gareplay.player.http.AccessToken;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 

@@ -14,7 +14,6 @@ import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.TowerNetwork;
-import org.gareplay.player.http.AccessToken;
 import org.gareplay.player.http.LocalServer;
 import org.gareplay.player.http.Router;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -93,7 +92,13 @@ public final class FanServer implements AutoCloseable {
     proxy.addRoutes(router, new ThumbnailBudget(client, session)::limitHandler);
     PageRoutes.addRoutes(router, () -> branding);
     try {
-      server = new LocalServer(options.host(), options.port(), options.accessToken(), router);
+      AccessToken token = options.accessToken();
+      server =
+          new LocalServer(
+              options.host(),
+              options.port(),
+              token == null ? (request, response) -> {} : token::authoriseRequest,
+              router);
     } catch (IOException e) {
       proxy.close();
       String address = options.host() + ":" + options.port();

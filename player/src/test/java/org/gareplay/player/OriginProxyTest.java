@@ -61,7 +61,7 @@ class OriginProxyTest {
             responseTimeout);
     Router router = new Router();
     proxy.addRoutes(router, handler -> handler);
-    server = new LocalServer("127.0.0.1", 0, null, router);
+    server = new LocalServer("127.0.0.1", 0, (request, response) -> {}, router);
   }
 
   @AfterEach

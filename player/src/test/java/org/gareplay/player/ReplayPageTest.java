@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.player.http.AccessToken;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.ClipEntry.Rank;

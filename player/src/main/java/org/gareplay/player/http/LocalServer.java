@@ -3,6 +3,7 @@ package org.gareplay.player.http;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.Socket;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -18,7 +19,6 @@ import org.apache.hc.core5.http.io.support.BasicHttpServerExpectationDecorator;
 import org.apache.hc.core5.http.io.support.BasicHttpServerRequestHandler;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +31,7 @@ public final class LocalServer implements AutoCloseable {
   private static final int IDLE_TIMEOUT_MS = 180_000;
 
   private final Router router;
-  private final @Nullable AccessToken token;
+  private final BiConsumer<ClassicHttpRequest, ClassicHttpResponse> authoriser;
   private final Pattern allowedHosts;
   private final HttpService service =
       new HttpService(
@@ -43,12 +43,16 @@ public final class LocalServer implements AutoCloseable {
   /**
    * Starts serving {@code router} on {@code host}; {@code port} 0 selects a free port.
    *
-   * @param token what every request must carry, or null to serve whoever can connect
+   * @param authoriser sees each request first, and throws an {@link HttpError} to refuse it
    * @throws IOException if the address cannot be bound
    */
-  public LocalServer(String host, int port, @Nullable AccessToken token, Router router)
+  public LocalServer(
+      String host,
+      int port,
+      BiConsumer<ClassicHttpRequest, ClassicHttpResponse> authoriser,
+      Router router)
       throws IOException {
-    this.token = token;
+    this.authoriser = authoriser;
     this.router = router;
     allowedHosts =
         Pattern.compile(
@@ -88,9 +92,7 @@ public final class LocalServer implements AutoCloseable {
     response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     try {
       checkSameOrigin(request);
-      if (token != null) {
-        token.authoriseRequest(request, response);
-      }
+      authoriser.accept(request, response);
       router.dispatchRequest(request, response);
     } catch (HttpError e) {
       sendError(response, e.getStatus(), e);

@@ -1,4 +1,4 @@
-package org.gareplay.player.http;
+package org.gareplay.player;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -8,6 +8,7 @@ import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
 import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.player.http.HttpError;
 
 /**
  * A random secret that keeps other apps from a loopback server. The page's URL carries it once, and
