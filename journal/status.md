@@ -2,7 +2,7 @@
 
 ## Bugs since a869f147
 
-Each bug has a file in [bugs/](bugs/). "Script" is the independent test's reproduction. Most ran once, on the commit of their fix and on a host with a load of 50 to 100, not on the final code.
+Each bug has a file in [bugs/](bugs/). "Script" is the independent test's reproduction. On 93c22d68, the 56 scripts of uploads, cameras, phones and the operator's tools ran once each, and all but the slate's exit with 0; so do five of the radio's, in simulation. The others, and those of new finds, ran once after their fix. The host was busy throughout.
 
 | Area | Fixed | Tried in vain, or in part | Not reached |
 |---|---|---|---|
@@ -23,11 +23,12 @@ Each bug has a file in [bugs/](bugs/). "Script" is the independent test's reprod
 | A planned seat of a869f147 with a section and a block | Refused under its full name until its list is issued again |
 | A camera that connects while a live backup plays | Its first 2 to 4 s are discarded, and `publish` exits with 2 |
 | A corrupt recording of a fan's camera | It ends after 98 s instead of 1 s, and not while a replica is down |
+| Two synthetic edit lists without effect | [Refused](bugs/bug-edit-list-check-refuses-inert-edits.md) |
 | A silent fan's camera | It ends after 20 s instead of 15, so that the page's outage of 15 s fits. |
 | Scoring | A second reader found two rules slightly looser: a trial that a reappointment cuts short passes on its share so far, and a jump of numbers is accepted after all clients have restarted during an outage. |
 
 Not measured: `benchmarks/run restart` (a pairing ended at its timeout of 130 s, which was too short; on a loaded host, restarts took 18 to 25 s without a baseline), `moment`, `fan-rush`, `crowd`, and `promise-check/run` beyond `slice`.
-The reproductions of earlier rounds were not rerun. Many open rows of the known issues still lack an expected-to-fail test.
+The reproductions of earlier rounds were not rerun. `DownloaderBudgetTest.shouldKeepPermitOfSilentHeadThatStillRuns` was replaced with that repair, and still needs a second reader. Many open rows of the known issues still lack an expected-to-fail test.
 
 The tables below are those of a869f147, with each open target and its latest figure. Radio figures are emulated, with the [shared checksum](long-frames.md), and with the default payload unless stated.
 "Final" is the protocol of 0f14f857. [Benchmarks](../docs/benchmarks.md) has all its figures, and [the comparison](release-comparison.md) those of da272c7e.
