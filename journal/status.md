@@ -28,7 +28,7 @@ Each bug has a file in [bugs/](bugs/). "Script" is the independent test's reprod
 | Scoring | A second reader found two rules slightly looser: a trial that a reappointment cuts short passes on its share so far, and a jump of numbers is accepted after all clients have restarted during an outage. |
 
 Not measured: `benchmarks/run restart` (a pairing ended at its timeout of 130 s, which was too short; on a loaded host, restarts took 18 to 25 s without a baseline), `moment`, `fan-rush`, `crowd`, and `promise-check/run` beyond `slice`.
-The reproductions of earlier rounds were not rerun. `DownloaderBudgetTest.shouldKeepPermitOfSilentHeadThatStillRuns` was replaced with that repair, and still needs a second reader. Many open rows of the known issues still lack an expected-to-fail test.
+The reproductions of earlier rounds were not rerun. `DownloaderBudgetTest.shouldKeepPermitOfSilentHeadThatStillRuns` was added and then replaced after a869f147. A second reader found the replacement less strict: no test now asserts when the permit of a head that is assumed cut expires. No assertion of a869f147 in that class is weaker. Many open rows of the known issues still lack an expected-to-fail test.
 
 The tables below are those of a869f147, with each open target and its latest figure. Radio figures are emulated, with the [shared checksum](long-frames.md), and with the default payload unless stated.
 "Final" is the protocol of 0f14f857. [Benchmarks](../docs/benchmarks.md) has all its figures, and [the comparison](release-comparison.md) those of da272c7e.
